@@ -6,4 +6,5 @@ The loop waited for each new node with the old command, which cannot speak to it
 
 Now copies are discarded in a loop of their own, beforehand. Without a wire version in common, the new command waits for all nodes at the end.
 
-The test is `the_guide_leads_to_a_release_with_no_wire_version_in_common`.
+The test is `the_guide_leads_to_a_release_with_no_wire_version_in_common`, which needs the planted build. In the gate it is
+`the_guide_has_no_command_speak_to_nodes_that_share_no_wire_version_with_it`.

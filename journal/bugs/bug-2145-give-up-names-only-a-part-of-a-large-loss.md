@@ -4,7 +4,10 @@
 
 **Cause.** A server cut its reply to `GetLacking` at 4,096 roots, stripes first, and `scarce_roots` took that for all.
 
-**Fix.** The reply comes in pages, by rising root. A server that sends more pages than the catalog has roots for counts as silent. Between its commits `--yes` still looks at 4,096 losses, since it can give up no more at a time.
+**Fix.** The reply comes in pages, by rising root. A server that sends more pages than the catalog has roots for counts as silent.
 Asking about every root when a reply is full would have read the whole library whenever many servers rebuild.
+
+**Then `--yes` was silent for minutes.** A commit takes 24 stripes, but before each it asked every server about 4,096, and sought the remnants of them all. Now it asks again only about the first 57, while more than a commit's worth of those are still lost.
+The librarian is told of as many as before, since the fate of a PDF's text depends on what else is lost.
 
 **Tests.** That of `gather/loss.rs`, and the case 2145, which is run by hand.

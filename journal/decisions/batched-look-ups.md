@@ -35,7 +35,7 @@ They travel in the same `Prepare` as the retrieval's, under its id. A set with a
 The reader takes both out at once. Otherwise the tick that falls into one look-up of five would have found half a set, and replaced the half that was about to be used.
 Once the look-up's half is gone the relay says that it lacks the set, so that a copy of the machine does not aim that half again.
 At first the retrieval's half was checked for such a copy only as it was taken, which is now before the look-up. A review made within the project found that a relay could then answer one copy's look-up
-and spoil the other's, and learn the slot from their two aims. So it is checked again after the look-up.
+and spoil the other's, and learn the slot from their two aims. So it is checked again after the look-up, and so is a set of one axis.
 
 **Spare sums** gain nothing while all servers are equally quick, and remove the second round trip when one is not. A sum is 3.3 KB, and a plain read with 6 down brings its relay 4.9 MB.
 

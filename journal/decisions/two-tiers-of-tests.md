@@ -24,7 +24,7 @@ The minutes are **predictions**, from playing that record through the packing wi
 | --- | --- |
 | The wiretap beside other tests | It holds 6 minutes of the machine and uses under half. But on a busy machine it has missed a planted leak, and it would pass all the same. |
 | Tests beside the end of the build | The simulation's own program compiles for about 100 s after all else. Compilers beside real processes have made tests fail by chance. |
-| Libraries in memory | Less strict, as before. Instead the pool holds at most 5 jobs for 4 cores, which bounds the syncs that wait for the disk. |
+| All libraries in memory | Less strict, as before. Instead the pool holds at most 5 jobs for 4 cores, which bounds the syncs that wait for the disk. |
 | A process that reaps each job's orphans, to count their time | Tests of what ends with a killed parent depend on who adopts its children. |
 
 ## What was chosen
@@ -46,7 +46,8 @@ The minutes are **predictions**, from playing that record through the packing wi
 ## What it costs
 
 A change can land that breaks the package, the card's build, Firefox alone, or a seed beyond the first fifth, until somebody runs the long tier.
-The upgrade under load, and [bug 1408](../bugs/bug-1408-the-guides-upgrade-stranded-a-library.md), need the planted build and have no check in the gate. Liars and librarians that crash at each step have one only in the simulation.
+The upgrade under load, and between programs that really differ, needs the planted build. In the gate, scripts stand in for the next release: one test reads and writes at eight servers' turns, and one holds [bug 1408](../bugs/bug-1408-the-guides-upgrade-stranded-a-library.md).
+Liars and librarians that crash at each step have one only in the simulation.
 Five cases of migration still run the earlier program, and so are only there. The gate has another case or test of each one's fix.
 
 ## What it took
@@ -54,7 +55,30 @@ Five cases of migration still run the earlier program, and so are only there. Th
 | Run, from a clean clone | Cores | Minutes | Outcome |
 | --- | --- | --- | --- |
 | The first, beside other work | 28 | 36.4 | Two jobs failed, both from one change to how a writer learns the roster |
-| `2a79713d`, with cold tools on a quiet machine | 32 | 28.3 | All 817 jobs passed. [Its record](../../bench/results/test-times-2a79713d.tsv) |
+| `2a79713d`, with cold tools on a quiet machine | 32 | 28.3 | All 817 jobs passed. [Its record](../../bench/results/test-times.tsv) |
 
 So the 25 minutes are missed. In the first run the cores were a quarter idle and a sixth waiting for the disk, while jobs took 1.3 times as long as recorded.
-The runner still packs by `test-times.tsv`, which is converted from the run of `ff512f66`, since that is the packing that has passed. The long tier's record is an estimate, and that tier has not run whole.
+
+## Taking four more minutes off
+
+That run had 318 s of builds, 1,018 of tests and 361 of the wiretap. The gains here are **estimates** from its record and from parts that were timed on a very busy machine.
+
+| Change | Why | Expected gain |
+| --- | --- | --- |
+| The runner packs by that run's record | It had used one that was converted from release 0.3 | 100 s, by `predict.py` |
+| About 300 plain tests keep their libraries in memory | Three cases took 6, 54 and 35 s on the disk, and 4, 40 and 32 in memory, with a tenth less processor time. The other tests then wait behind fewer syncs | 100 s |
+| The simulation's stories are compiled side by side | Its program took 165 s, and ended 97 s after all else. Every story was instantiated in one of three modules, and so by one thread | 70 s, together with the next |
+| The page's two modules are built side by side | One after the other they took 308 s, on under 3 cores | |
+| The simulation's stories run beside its seeds | They came last, and that job ended only 100 s before the phase did | None. It keeps them from becoming the tail |
+| No test starts before lint has ended | The builds no longer leave it idle time | None |
+
+**In memory** lie only the tests of the command and the bugs' cases whose source shows no signal, thread, pause, limit or mount, and that need no quiet cores. [An earlier try](../bugs/bug-243-web-tests-on-a-very-busy-machine.md) was taken back,
+since it would have hidden a failure that a slow sync caused. Tests of deadlines and of faults still meet slow syncs, and only the simulation ever cuts the power.
+
+| Not chosen | Why |
+| --- | --- |
+| Charging 1.3 times what a job used, and not 1.6 | It predicts 86 s more. But jobs in memory end sooner than recorded, so the pool is already busier than before |
+| Tests beside the end of the builds | It takes jobs that wait for a build, and puts compilers beside real processes |
+| More readers in the wiretap, or fewer cores | By a short run, its longest test spends about half of its 352 s in conditions that mostly wait, and the phase holds all 32 cores to use 15. But either would blur its timings, by an amount that only the planted leaks could show |
+
+The long tier's record is an estimate, and that tier has not run whole. By that record it takes 39 minutes on 32 cores, with `predict.py`.

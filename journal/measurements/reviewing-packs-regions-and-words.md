@@ -26,13 +26,11 @@ These come from reading, and none was reproduced.
 | A relay parks for fewer devices than its comment says | A set for a large library is about 32 KB larger. The trial's light followers do not park that part |
 | A query is held up by 0.3 ms for each of some pieces | It raced the end of a round of packing, and reads them back |
 
-Three checks are lacking. No timed pair of the wiretap reads a document whose place differs from its stripe's number. The simulation's libraries are too small to be packed. An upgrade in turn is tested only in the long tier.
+One check is lacking: the simulation's libraries are too small to be packed.
 
 A last reading of the reviewers' own changes found these, which are open too.
 
-- A set of one axis is made before its look-up, and is not checked against a copy of the machine. That was so before.
-- A write that names no collection waits up to 92 s for a long roster from a librarian that claims to have one, even if servers supply it meanwhile.
-- Until an earlier index has been made anew, a quoted `"$500"` still matches `500 U.S. 20`. The test of sums on such an index has lost a decoy, "75 of 1,000."
+- Until an earlier index has been made anew, a quoted `"$500"` still matches `500 U.S. 20`.
 - A purge does not mark the bytes of a version that it cannot read, or that its own commit displaces.
 
 ## Under faults, at `2a79713d`
@@ -44,7 +42,7 @@ Somebody who wrote none of it recorded clients under load and faults. No answer 
 | The recorder with searches in a large library, seed 860786 | 4,186 / 543 | Kept |
 | The same with 6,000 documents, seed 786204 | 5,118 / 7,243 | Kept |
 | The usual recorder, seed 354430 | 2,895 / 435 | **Broken:** a direct read of 1,024 slots took 31.6 s. By its symptom that is bug 2181 |
-| The usual recorder, seed 835812 | 4,588 / 740 | **Broken:** two direct reads of 64 slots took 15.5 s on a device that was paused twice. The checker seems to count the second pause as waiting, which was not confirmed |
+| The usual recorder, seed 835812 | 4,588 / 740 | **Broken:** two direct reads of 64 slots took 15.5 s on a device that was paused twice. The checker counted a second pause as waiting, as a made-up record has since shown, and no longer does. This run was not judged again |
 | A trial of 6,000 full documents, packed, with kills, pauses, cuts and a wipe | 10,025 / 1,551 | Kept |
 | A trial of 12,000 of mixed sizes, packed, with six wiped | 6,384 / 2,484 | Kept |
 
