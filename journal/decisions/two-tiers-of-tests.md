@@ -67,7 +67,7 @@ That run had 318 s of builds, 1,018 of tests and 361 of the wiretap. The gains h
 | --- | --- | --- |
 | The runner packs by that run's record | It had used one that was converted from release 0.3 | 100 s, by `predict.py` |
 | About 300 plain tests keep their libraries in memory | Three cases took 6, 54 and 35 s on the disk, and 4, 40 and 32 in memory, with a tenth less processor time. The other tests then wait behind fewer syncs | 100 s |
-| The simulation's stories are compiled side by side | Its program took 165 s, and ended 97 s after all else. Every story was instantiated in one of three modules, and so by one thread | 70 s, together with the next |
+| The simulation's stories are compiled side by side | Its program took 165 s, and ended 97 s after all else. Every story was instantiated in one of three modules, which we take for the cause. Now its 16 parts take 17 to 39 s each, after 78 s of one thread, on a busy machine | 70 s, together with the next |
 | The page's two modules are built side by side | One after the other they took 308 s, on under 3 cores | |
 | The simulation's stories run beside its seeds | They came last, and that job ended only 100 s before the phase did | None. It keeps them from becoming the tail |
 | No test starts before lint has ended | The builds no longer leave it idle time | None |
