@@ -136,7 +136,8 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [transport](decisions/transport.md) | Why do nodes use frames of our own, when the fronts already have HTTP/2? |
 | [relay](decisions/relay.md) † | Which servers should a relay ask, and when should it ask more? |
 | [choosing-a-relay](decisions/choosing-a-relay.md) † | How does one slow relay not decide the slowest 1% of waits? |
-| [even-queues](decisions/even-queues.md) | Why did a backlog stand at some relays with 6 servers down, and how did impatience feed itself? |
+| [even-queues](decisions/even-queues.md) † | Why did a backlog stand at some relays with 6 servers down, and how did impatience feed itself? |
+| [refusing-at-the-door](decisions/refusing-at-the-door.md) | How does a relay tell an overload from a burst, and answer or refuse within a second or so? |
 | [overload](decisions/overload.md) † | What happens when a library is offered more than it can do? |
 
 ### The code and its tests

@@ -1,5 +1,7 @@
 # Even queues, and patience when servers are few
 
+> **Superseded in part.** When a queue sheds, and whom, [has since changed](refusing-at-the-door.md).
+
 ## The problem
 
 With 6 servers paused at the peak, `6d66ec2` had a p99 of about 3 s where `8ac5056` had 1.5 s. We had blamed second tries, held them back, and

@@ -1,6 +1,6 @@
 # One queue and one hedge
 
-> **Superseded in part.** The queue and the hedge stand. A relay's number of places, and its patience when few servers are up, [have since changed](even-queues.md).
+> **Superseded in part.** The queue and the hedge stand. A relay's number of places, and its patience when few servers are up, [have since changed](even-queues.md), and so has [how it sheds](refusing-at-the-door.md).
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 > **Superseded in part.** Admitting whole retrievals and shedding by ticket still stand. But relays and servers now queue a burst for
 > up to about 3 s rather than refuse it, so the target of refusing within 1 s, and the figures below, are those of `88e7430` and before.
-> [One queue and one hedge](one-queue.md) has the present rules.
+> [Refusing at the door](refusing-at-the-door.md) has the present rules.
 
 The target: offered three times its capacity, a library completes 80% of capacity, refuses the rest within 1 s, and is
 back to normal within 5 s. A retrieval needs 34 of 40 servers, so servers that each shed different queries complete

@@ -19,7 +19,7 @@ use lanternfold_net::queue::{Claim, Counts, Limits, Queue};
 use lanternfold_protocol::catalog::{Commit, Head, Manifest};
 use lanternfold_protocol::messages::{Answer, Ask, Call, GetStatus, GetSums, Load, Request, Status, Sum, Sums};
 use lanternfold_protocol::queries::Aimed;
-use lanternfold_protocol::timing::{ATTEMPT_LATE, QUERY_LIFETIME, QUEUE_WAIT, RELAY_ROUND, RELAY_WAIT, SERVER_ROUND};
+use lanternfold_protocol::timing::{ATTEMPT_LATE, QUERY_LIFETIME, RELAY_ROUND};
 use lanternfold_protocol::trust::{Node, Role, Roster, Share, Signed, SigningKey};
 use lanternfold_protocol::{Health, Link, Members, Membership, Network, Refusal};
 use lanternfold_scheme::{Scheme, Settings, Widths};
@@ -189,13 +189,7 @@ impl Relay {
         let lines = Arc::new(Lines(servers.iter().map(line).collect()));
         let membership = Membership::new(tenant.public(), Signed::new(roster, tenant), lines, |_| Ok(()));
         let members = membership.expect("the roster is valid").members();
-        let queue = Queue::new(Limits {
-            round: RELAY_ROUND,
-            longest_wait: RELAY_WAIT,
-            always_waiting: Limits::WAITING_AT_A_RELAY,
-            first_places: 16,
-            most_places: usize::MAX,
-        });
+        let queue = Queue::new(Limits::of_a_door(RELAYS));
         Arc::new(Self { members, records: ServerRecords::default(), queue, intake })
     }
 
@@ -264,13 +258,7 @@ async fn run(scenario: &Scenario, seed: u64) -> String {
         let (Speed { reading_ms, ms_a_query }, slowness) = ((scenario.speed)(share), rng.random_range(0.88..1.12));
         let speed = Speed { reading_ms: reading_ms * slowness, ms_a_query: ms_a_query * slowness };
         let silent_from = (share < 6).then(|| began + Duration::from_secs_f64(SILENT_FROM));
-        let queue = Queue::new(Limits {
-            round: SERVER_ROUND,
-            longest_wait: QUEUE_WAIT,
-            always_waiting: 0,
-            first_places: 64,
-            most_places: LARGEST_BATCH,
-        });
+        let queue = Queue::new(Limits::of_a_scan(64, LARGEST_BATCH));
         let server = Arc::new(Server { speed, silent_from, queue, queries: Mutex::default() });
         tokio::spawn(server.clone().scan(StdRng::seed_from_u64(rng.random())));
         servers.push(server);

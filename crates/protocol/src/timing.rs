@@ -149,8 +149,8 @@ fit!(PARKING_LIFETIME, within PIN_LIFETIME);
 
 // A retrieval, at a relay.
 
-/// A queue, at a relay or at a server, holds no more than can be done in this time. A burst of twice the capacity for 2 s
-/// takes less.
+/// A query waits for a scan for no longer. A burst of twice the capacity for 2 s takes less. A queue that stands goes on
+/// doing so for this long after it last shed anything.
 pub const QUEUE_WAIT: Duration = ms(3000);
 /// At a relay, the end of a burst may wait for this long.
 pub const RELAY_WAIT: Duration = ms(3300);

@@ -1,24 +1,40 @@
 //! Keeping an eye on the servers: which are ready, which keys they offer, and how many queries they get.
 
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+
 use futures::future::join_all;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetStatus, State, Status};
-use lanternfold_protocol::timing::RELAY_WATCH_PAUSE;
-use lanternfold_protocol::trust::KeyOffer;
+use lanternfold_protocol::timing::{QUERY_LIFETIME, RELAY_WATCH_PAUSE};
+use lanternfold_protocol::trust::{KeyOffer, PublicKey};
 use lanternfold_protocol::{Members, Peer};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Relay;
+
+/// The servers that are ready, each with its head and when it said so.
+type Ready = BTreeMap<PublicKey, (Head, Instant)>;
+
+struct Look {
+    /// The server's status, if it is ready.
+    ready: Option<Status>,
+    /// Whether it gave none in time, though it shows signs of life.
+    is_late: bool,
+}
 
 impl Relay {
     /// Also keeps the connections open, so that no retrieval waits for one.
     pub(crate) async fn watch_servers(&self) {
+        let mut ready = Ready::new();
         loop {
             self.records.note_awake();
             let members = self.membership.members();
             let scheme = members.roster.scheme;
-            let (mut heads, ()) = tokio::join!(biased; self.look_at_servers(&members), sleep(RELAY_WATCH_PAUSE));
+            (ready, ()) = tokio::join!(biased; self.look_at_servers(&members, &ready), sleep(RELAY_WATCH_PAUSE));
 
+            let mut heads = Vec::from_iter(ready.values().map(|&(head, _)| head));
             let ready = heads.len();
             heads.sort_by_key(|head| head.id);
             if let Some(most) = heads.chunk_by(|one, other| one.id == other.id).find(|it| 2 * it.len() > scheme.servers)
@@ -37,20 +53,32 @@ impl Relay {
         }
     }
 
-    /// The head of each server that is ready.
-    async fn look_at_servers(&self, members: &Members) -> Vec<Head> {
+    /// One that is late but shows signs of life stays as it was `before`, for a while. With 6 down, readers would otherwise
+    /// take one status that is stuck behind an overload's sums for an outage.
+    async fn look_at_servers(&self, members: &Members, before: &Ready) -> Ready {
         let statuses =
             join_all((0..members.servers.len()).map(|share| self.look_at(share, &members.servers[share]))).await;
         let servers = members.servers.iter().zip(&statuses);
-        let counters: Vec<_> =
-            servers.filter_map(|(peer, status)| Some((peer.node.key, status.as_ref()?.retrievals))).collect();
+        let counter = |(peer, look): (&Arc<Peer>, &Look)| Some((peer.node.key, look.ready.as_ref()?.retrievals));
+        let counters = Vec::from_iter(servers.clone().filter_map(counter));
         self.probes.pace.lock().note_counters(&counters, members.relays.len());
-        statuses.into_iter().filter_map(|status| status?.head).collect()
+        let word = |(peer, look): (&Arc<Peer>, &Look)| {
+            let key = peer.node.key;
+            let word = match look.is_late {
+                true => *before.get(&key).filter(|(_, at)| at.elapsed() < QUERY_LIFETIME)?,
+                false => (look.ready.as_ref()?.head?, Instant::now()),
+            };
+            Some((key, word))
+        };
+        servers.filter_map(word).collect()
     }
 
-    /// A server's status, if it is ready.
-    async fn look_at(&self, share: usize, peer: &Peer) -> Option<Status> {
-        let status = timeout(RELAY_WATCH_PAUSE, peer.call(GetStatus)).await.ok().and_then(Result::ok);
+    async fn look_at(&self, share: usize, peer: &Peer) -> Look {
+        let mut call = pin!(peer.call(GetStatus));
+        let reply = timeout(RELAY_WATCH_PAUSE, &mut call).await;
+        // Before the call is dropped, since a link that owes nothing is not silent.
+        let is_late = reply.is_err() && !peer.health().is_doubtful();
+        let status = reply.ok().and_then(Result::ok);
         self.records.note_state(peer, status.as_ref().map(|status| status.state));
         let members = self.membership.members();
         if let Some(offer) = status.as_ref().and_then(|status| status.sealing_key) {
@@ -59,6 +87,6 @@ impl Relay {
         if let Some(status) = status.as_ref().filter(|_| !self.is_personal) {
             self.reminders.see_to(peer, status).await;
         }
-        status.filter(|status| status.state == State::Ready)
+        Look { ready: status.filter(|status| status.state == State::Ready), is_late }
     }
 }

@@ -12,7 +12,7 @@ use lanternfold_protocol::catalog::{
     BucketQueries, CodedDirectory, Directory, Fork, Index, Part, PublicCatalog, Summary,
 };
 use lanternfold_protocol::messages::Ask;
-use lanternfold_protocol::timing::{QUERY_LIFETIME, QUEUE_WAIT, SERVER_ROUND, USUAL_CALL};
+use lanternfold_protocol::timing::{QUERY_LIFETIME, USUAL_CALL};
 use lanternfold_protocol::trust::PublicKey;
 use lanternfold_scheme::{Query, QueryLengthError, Scheme};
 use tokio::time::Instant;
@@ -88,10 +88,7 @@ impl Server {
 impl LookUps {
     /// Adds the directory to the regions of `scanner`.
     pub fn new(scanner: &Scanner, scheme: Scheme) -> Self {
-        let (first_places, most_places) = (PLACES, PLACES);
-        let limits =
-            Limits { round: SERVER_ROUND, longest_wait: QUEUE_WAIT, always_waiting: 0, first_places, most_places };
-        Self { queue: Queue::new(limits), circle: scanner.circle(Lanes(scheme), WEIGHT) }
+        Self { queue: Queue::new(Limits::of_a_scan(PLACES, PLACES)), circle: scanner.circle(Lanes(scheme), WEIGHT) }
     }
 
     /// Waits for a place in the line of `relay`, and only then has the queries expanded. Returns each lane's totals.

@@ -121,6 +121,9 @@ pub struct Second {
     pub gets_refused: usize,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
+    /// Over the reads that brought a result, and over the others.
+    pub answered_p99_ms: Option<f64>,
+    pub refusal_p99_ms: Option<f64>,
     pub writes: usize,
     pub writes_refused: usize,
     pub write_max_ms: Option<f64>,
@@ -133,12 +136,18 @@ pub fn timeline(histories: &[History]) -> Vec<Second> {
         let (gets, writes): (Vec<&Operation>, Vec<_>) = due.iter().partition(|op| op.is_get());
         let refused = |operations: &[&Operation]| operations.iter().filter(|op| !op.is_answered()).count();
         let waits = Waits::of(gets.iter().copied());
+        let p99_ms = |is_answered: bool| {
+            let reads = gets.iter().filter(|op| op.is_answered() == is_answered);
+            Waits::new(reads.map(|op| op.returned - op.at)).percentile_ms(99)
+        };
         Second {
             second: second(due[0]),
             gets: gets.len(),
             gets_refused: refused(&gets),
             p50_ms: waits.percentile_ms(50),
             p99_ms: waits.percentile_ms(99),
+            answered_p99_ms: p99_ms(true),
+            refusal_p99_ms: p99_ms(false),
             writes: writes.len(),
             writes_refused: refused(&writes),
             write_max_ms: Waits::of(writes.iter().copied()).percentile_ms(100),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use lanternfold_protocol::timing::{QUERY_LIFETIME, QUEUE_WAIT, RELAY_ROUND, RELAY_WAIT, SERVER_ROUND};
+use lanternfold_protocol::timing::{QUERY_LIFETIME, RELAY_ROUND};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::Semaphore;
@@ -15,13 +15,7 @@ use super::*;
 const TICK: Duration = Duration::from_millis(10);
 
 fn admission() -> Queue<u8> {
-    Queue::new(Limits {
-        round: RELAY_ROUND,
-        longest_wait: RELAY_WAIT,
-        always_waiting: Limits::WAITING_AT_A_RELAY,
-        first_places: 64,
-        most_places: usize::MAX,
-    })
+    Queue::new(Limits::of_a_door(1))
 }
 
 fn claim(line: u8, ticket: u32) -> Claim<u8> {
@@ -152,13 +146,7 @@ struct Server {
 }
 
 fn server(turn_ms: u64) -> Arc<Server> {
-    let queue = Queue::new(Limits {
-        round: SERVER_ROUND,
-        longest_wait: QUEUE_WAIT,
-        always_waiting: 0,
-        first_places: 64,
-        most_places: 100,
-    });
+    let queue = Queue::new(Limits::of_a_scan(64, 100));
     Arc::new(Server { queue, turn: Duration::from_millis(turn_ms) })
 }
 
