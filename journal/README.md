@@ -18,6 +18,7 @@ Read them in this order. The first eight follow a retrieval, and the last three 
 | --- | --- |
 | [scheme-and-layout](decisions/scheme-and-layout.md) † | Why this retrieval scheme? How is padding kept off the disks, and what does a missing name fetch? |
 | [sums](decisions/sums.md) | How does one scan decode from 32 servers, or from 37 in half the bytes, and who waits in an overload? |
+| [priced-spares](decisions/priced-spares.md) | Which servers does a relay ask, and when is a spare worth its bytes? |
 | [scan-planes](decisions/scan-planes.md) | How was the scan made about twice as fast, by multiplying in 24 bit planes? |
 | [packed-shard](decisions/packed-shard.md) | How is the shard held once, in the kernel's order, while writes land and queries name old snapshots? |
 | [catalog](decisions/catalog.md) | How does a device find and verify one of 400,000 documents without asking about it, after a small download? |
@@ -136,6 +137,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [transport](decisions/transport.md) | Why do nodes use frames of our own, when the fronts already have HTTP/2? |
 | [relay](decisions/relay.md) † | Which servers should a relay ask, and when should it ask more? |
 | [choosing-a-relay](decisions/choosing-a-relay.md) † | How does one slow relay not decide the slowest 1% of waits? |
+| [readers-leave-slow-relays](decisions/readers-leave-slow-relays.md) | What sets the p99 when there is no scan, and how does a starved relay shed its readers? |
 | [even-queues](decisions/even-queues.md) † | Why did a backlog stand at some relays with 6 servers down, and how did impatience feed itself? |
 | [refusing-at-the-door](decisions/refusing-at-the-door.md) | How does a relay tell an overload from a burst, and answer or refuse within a second or so? |
 | [overload](decisions/overload.md) † | What happens when a library is offered more than it can do? |

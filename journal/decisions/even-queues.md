@@ -26,7 +26,7 @@ The first and the last are in `ae5cd2b`, and the margin in `8916ee6`. It broke t
 
 ## In the model
 
-`cargo run --release -p lanternfold-net --example peak edge,40` now has the real queues, uneven relays and second tries. It charges servers nothing for bytes, so it could not show the second cause.
+`cargo run --release -p lanternfold-net --example peak edge,40` (at `ff512f66`) now has the real queues, uneven relays and second tries. It charges servers nothing for bytes, so it could not show the second cause.
 These are **not measurements.** Median / p99 in ms with 6 down, for three seeds. The variants were tried with settings that were not kept, and the last three on servers 1% slower.
 
 | Variant | Seed 1 | Seed 2 | Seed 3 |

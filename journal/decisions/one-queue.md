@@ -31,7 +31,7 @@ deadline, and every second try would overtake and be scanned beside the first.
 
 ## Gathering, in a model
 
-`cargo run --release -p lanternfold-net --example peak` runs the real gathering against modelled servers: 600 retrievals a second, 16 relays, and 6 servers
+`cargo run --release -p lanternfold-net --example peak` (at `ff512f66`) runs the real gathering against modelled servers: 600 retrievals a second, 16 relays, and 6 servers
 silent from half way. *Quick* servers scan in 95 ms or more, and *slow* ones in 180. These are **not measurements**, and leave out the pin and the queues. They are the
 p99 in ms over three seeds, with 40 ms to the servers ([all rows](../../bench/results/gathering-model.csv)). The *moment* is the 10 s around the loss.
 

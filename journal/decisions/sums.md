@@ -1,5 +1,7 @@
 # Sums that fit the servers at hand
 
+> **Superseded in part.** Whom to ask now follows from [a price](priced-spares.md).
+
 ## The problem
 
 A retrieval used to need 34 answers. With 6 servers down that is all of them, so every retrieval waited for the slowest machine, and that

@@ -162,3 +162,11 @@ The last server's scan was the main loss in 53 of the 87 slowest retrievals.
 The packed build has yet to run on Zen 5, for which the target of 260 / 380 was set.
 
 **What went wrong with the sitting.** Starting one `play` straight after another let a machine reach the keeper of the first, which ended the second. That and a second slip left the machines idle for about 12 minutes. Give one `play` all of its runs.
+
+## With spares that are priced
+
+### The questions
+
+1. Which rule for whom to ask, and for how many sums, waits least on real machines? A model ranks rules and flatters them, since it does not know what bytes cost a relay.
+2. What holds up all of one read's answers near its relay?
+3. With the new gathering, small frames and the new queue, what do caseworkers wait against `ff512f66`, and what happens at twice the capacity?

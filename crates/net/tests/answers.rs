@@ -1,5 +1,7 @@
 //! Whom a gatherer asks and for which sums, against servers that follow a script.
 
+mod scripted;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -9,9 +11,10 @@ use lanternfold_net::gather::{Breadth, Gathering, ServerRecords};
 use lanternfold_protocol::catalog::{Commit, Head, Manifest};
 use lanternfold_protocol::messages::{Answer, Ask, Call, GetSums, Load, Request, Sum, Sums};
 use lanternfold_protocol::queries::Aimed;
-use lanternfold_protocol::trust::{Node, Role, Roster, Share, Signed, SigningKey};
-use lanternfold_protocol::{Health, Link, Membership, Network, Refusal};
-use lanternfold_scheme::{Scheme, Settings, Widths};
+use lanternfold_protocol::trust::{Role, SigningKey};
+use lanternfold_protocol::{Health, Link, Refusal};
+use lanternfold_scheme::Widths;
+use scripted::{members, scheme};
 use tokio::time::{Instant, sleep};
 
 /// From a share and how often it was asked before.
@@ -39,18 +42,12 @@ struct Scripted {
     sums: AtomicUsize,
 }
 
-struct Servers(Vec<Arc<Scripted>>);
-
 /// What one retrieval took.
 #[derive(Debug, PartialEq)]
 struct Cost {
     scans: usize,
     sums: usize,
     milliseconds: u128,
-}
-
-fn scheme() -> Scheme {
-    Settings { lanes: 6, slot_bytes: 600, ..Settings::default() }.try_into().unwrap()
 }
 
 impl Scripted {
@@ -75,7 +72,8 @@ impl Link for Scripted {
                     pause(after).await;
                     // It always claims to be quick, so only what it does can count against it.
                     let load = Load { wait_ms: 1, crowded: matches!(does, Does::Crowded(_)) };
-                    Ask::reply(Ok(Answer { sums: self.sums(widths), id: [0; 16], load }))
+                    let (took_ms, toll_ms) = (after as u16, if load.crowded { 4 * after as u16 } else { 0 });
+                    Ask::reply(Ok(Answer { sums: self.sums(widths), id: [0; 16], load, took_ms, toll_ms }))
                 }
             },
             Request::GetSums(GetSums { widths, .. }) => {
@@ -99,46 +97,13 @@ impl Link for Scripted {
     }
 }
 
-impl Network for Servers {
-    fn link(&self, node: &Node) -> Arc<dyn Link> {
-        self.0[node.address.parse::<usize>().unwrap()].clone()
-    }
-}
-
 /// Makes retrievals one after another. Returns what the last one took, or its refusal.
 async fn last_of(retrievals: usize, script: Script) -> Result<Cost, Refusal> {
-    let (tenant, node) =
-        (SigningKey::generate(), |at: usize| Node { address: at.to_string(), key: SigningKey::generate().public() });
-    let roster = Roster {
-        name: "Scripted".into(),
-        version: 1,
-        test: true,
-        long_documents: false,
-        settling_ms: 0,
-        keeping: Default::default(),
-        scheme: scheme(),
-        shares: (0..40).map(|_| Share::run_by("one")).collect(),
-        servers: (0..40).map(node).collect(),
-        relays: Vec::new(),
-        librarians: vec![node(40)],
-        revoked: Default::default(),
-        endorsement: None,
-        charters: Default::default(),
-        kept_credentials: Default::default(),
-        is_draft: false,
-        epochs: Vec::new(),
-        keeps_checking: false,
-        annex: Default::default(),
-        keys: Default::default(),
-        web: Default::default(),
-    };
     let scripted = |share| Arc::new(Scripted { script, share, scans: 0.into(), sums: 0.into() });
-    let servers = Arc::new(Servers((0..40).map(scripted).collect()));
-    let members =
-        Membership::new(tenant.public(), Signed::new(&roster, &tenant), servers.clone(), |_| Ok(()))?.members();
+    let (tenant, servers) = (SigningKey::generate(), Vec::from_iter((0..40).map(scripted)));
+    let members = members(&tenant, servers.iter().map(|one| one.clone() as _).collect());
     let head = Head::sign(&tenant.public(), &Manifest::new(Commit { number: 1, ..Commit::default() }), &tenant);
-    let take =
-        |count: fn(&Scripted) -> &AtomicUsize| servers.0.iter().map(|one| count(one).load(Relaxed)).sum::<usize>();
+    let take = |count: fn(&Scripted) -> &AtomicUsize| servers.iter().map(|one| count(one).load(Relaxed)).sum::<usize>();
     let (records, mut last) = (ServerRecords::default(), None);
     for _ in 0..retrievals {
         let (scans, sums, started) = (take(|one| &one.scans), take(|one| &one.sums), Instant::now());

@@ -239,6 +239,7 @@ async fn start(
         }
         Role::Relay => {
             let relay = Relay::new(key.public(), membership, rand::random());
+            relay.set_traffic_price(settings.traffic_price.unwrap_or_default());
             (relay.clone(), tokio::spawn(relay.run()), None)
         }
         other => bail!("a {other} is not a node"),

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use lanternfold_front::FrontSettings;
 use lanternfold_librarian::register::{EtcdRegister, EtcdSettings, FileRegister, Register};
+use lanternfold_net::gather::TrafficPrice;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{PublicKey, Roster, Signed, SigningKey};
 use serde::de::DeserializeOwned;
@@ -42,6 +43,8 @@ pub struct NodeSettings {
     pub message_threads: Option<usize>,
     /// TCP's congestion control, by Linux's name for it, or `system` to ask for none. By default `bbr`.
     pub congestion_control: Option<String>,
+    /// What a relay's further sums must save, to be worth their traffic. See docs/capacity.md.
+    pub traffic_price: Option<TrafficPrice>,
     /// Whether a server or relay notes when each step of every fourth retrieval happened, in [`Self::trace_file`].
     ///
     /// It shows which servers and which phases hold reads up, and is no gain in speed. It costs about a hundredth of a
@@ -89,6 +92,7 @@ impl NodeSettings {
             scan_threads: None,
             message_threads: None,
             congestion_control: None,
+            traffic_price: None,
             trace: false,
             sealing_key_seconds: None,
             etcd: None,

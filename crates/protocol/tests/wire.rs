@@ -89,8 +89,8 @@ fn requests_keep_their_bytes() {
 #[test]
 fn replies_and_refusals_keep_their_bytes() {
     let sums = Sums(vec![Sum { nonce: [0xee; 12], masked: "abc".into() }]);
-    let answer = Answer { sums, id: [0xdd; 16], load: Load { wait_ms: 300, crowded: true } };
-    assert_eq!(encode(&answer), bytes("01 ee*12 03 616263 dd*16 ac02 01"));
+    let answer = Answer { sums, id: [0xdd; 16], load: Load { wait_ms: 300, crowded: true }, took_ms: 5, toll_ms: 6 };
+    assert_eq!(encode(&answer), bytes("01 ee*12 03 616263 dd*16 ac02 01 05 06"));
     assert_eq!(encode(&Page(vec!["a".into(), "bc".into()])), bytes("02 01 61 02 6263"));
     assert_eq!(encode(&Refusal::Denied("no".into())), bytes("03 02 6e6f"));
     assert_eq!(encode(&Refusal::Busy), bytes("05"));

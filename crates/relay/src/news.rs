@@ -20,6 +20,11 @@ use crate::Relay;
 const LOOKS_FOR_A_CALL: u128 = 2 * NEWS_PAUSE.as_millis() / RELAY_NEWS_PAUSE.as_millis();
 /// After a lull, older manifests are fetched only if a reader needs them.
 const MOST_FETCHED_AHEAD: u64 = 64;
+/// A relay with a machine to itself lags by less, even at the peak.
+const TOLERATED_LAG_MS: f64 = 15.0;
+/// The part of its readers that it sends on in each round of news: for each millisecond beyond that, and at most.
+const SENT_ON_FOR_A_MS: f64 = 0.004;
+const MOST_SENT_ON: f64 = 0.2;
 
 #[derive(Default)]
 pub struct Newest {
@@ -40,7 +45,15 @@ impl Relay {
         let head = self.newest_head().await?;
         let manifests =
             if head.number() > after { self.manifests_since(account, after, head).await? } else { Page(Vec::new()) };
-        Ok(News { head, manifests, roster: self.membership.members().roster.version, is_parked })
+        let roster = self.membership.members().roster.version;
+        Ok(News { head, manifests, roster, is_parked, move_on: self.sends_a_reader_on() })
+    }
+
+    /// The more it lags, the more of its readers it sends on, a few at a time so that they do not all park anew at once.
+    /// See journal/decisions/readers-leave-slow-relays.md.
+    fn sends_a_reader_on(&self) -> bool {
+        let beyond = self.records.own_lag().as_secs_f64() * 1e3 - TOLERATED_LAG_MS;
+        beyond > 0.0 && rand::random_bool((beyond * SENT_ON_FOR_A_MS).min(MOST_SENT_ON))
     }
 
     /// Waits only if nobody has asked for a while.

@@ -281,6 +281,38 @@ fn a_set_is_given_up_once_the_relay_is_lost_or_no_longer_has_it() {
 }
 
 #[test]
+fn a_reader_that_is_sent_on_parks_at_another_relay_and_still_needs_one_round_trip() {
+    holds(shape(6), async |load| {
+        let (own, parked_at) = (load.library.machine("relay-0").key.public(), Arc::new(Mutex::new(Vec::new())));
+        let (calls, notes) = (Arc::new(Mutex::new(Vec::new())), parked_at.clone());
+        let (seen, is_slow) = (calls.clone(), Arc::new(Mutex::new(false)));
+        let asks = is_slow.clone();
+        let client = tapped_with(load, Options { home: 0, ..Options::default() }, move |node, request, reply| {
+            seen.lock().push(request.clone());
+            notes.lock().extend(matches!(request, Request::Prepare(_)).then_some(node.key));
+            match request {
+                Request::GetNews(_) if node.key == own && *asks.lock() => {
+                    reply.map(|reply| GetNews::reply(Ok(News { move_on: true, ..decode(&reply?).unwrap() }))).boxed()
+                }
+                _ => reply,
+            }
+        });
+        client.refresh().await.unwrap();
+        sleep(2 * SECOND).await;
+        assert_eq!(*parked_at.lock(), [own]);
+        *is_slow.lock() = true;
+        sleep(2 * SECOND).await;
+        let reader = Reader { person: Person { number: 100, client }, calls };
+        for _ in 0..6 {
+            reader.assert_one_round_trip(load).await;
+            sleep(2 * SECOND).await;
+        }
+        let since = parked_at.lock().split_off(1);
+        assert!(!since.contains(&own) && since.windows(3).all(|turns| BTreeSet::from_iter(turns).len() == 3));
+    });
+}
+
+#[test]
 fn a_relay_that_loses_every_set_is_not_sent_new_ones_again_and_again() {
     holds(shape(1), async |load| {
         let lose = |request, reply| if let Request::GetNews(_) = request { without_the_set(reply) } else { reply };
@@ -525,7 +557,7 @@ fn a_follower_does_not_pass_a_head_that_another_process_stored_by_a_history_with
         });
         let head = Head::sign(&follower.members().library, &rivals[1], &library.machine("librarian-0").key);
         let manifests = rivals.iter().rev().map(|rival| rival.bytes().clone()).collect();
-        *news.lock() = GetNews::reply(Ok(News { head, manifests, roster: 1, is_parked: false })).ok();
+        *news.lock() = GetNews::reply(Ok(News { head, manifests, roster: 1, is_parked: false, move_on: false })).ok();
         sleep(10 * SECOND).await;
         assert_eq!(follower.steps().snapshot(), Some(shared));
     });

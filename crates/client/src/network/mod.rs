@@ -35,6 +35,7 @@ mod roster;
 mod roster_fetch;
 mod route;
 mod search_sets;
+mod seats;
 mod sightings;
 mod spooling;
 mod status;

@@ -5,10 +5,12 @@
 
 mod answers;
 mod countersigned;
+mod forecast;
 mod heads;
 mod held;
 pub mod history;
 mod keys;
+mod lag;
 mod loss;
 mod outage;
 mod past;
@@ -24,7 +26,7 @@ mod tallies;
 mod votes;
 mod wide;
 
-pub use answers::{Breadth, Gathered, Gathering};
+pub use answers::{Breadth, Gathered, Gathering, TrafficPrice};
 pub use countersigned::{are_pledged, check_built, check_countersigned, pledges};
 pub use heads::{VerifiedPin, attestations, knowing_no_newer_roster, newest_head, newest_head_noting, verify_pin};
 pub use held::newest_held;

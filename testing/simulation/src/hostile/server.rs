@@ -123,7 +123,8 @@ impl HostileServer {
                     self.lies.note_wrong_answer(self.key.public(), self.lies.question(&ask));
                 }
                 let load = if has(Trick::Stall) { Load::default() } else { answer.load };
-                Ask::reply(Ok(Answer { load, ..answer }))
+                let said = |truth| if has(Trick::Stall) { dice::pick(&[0, u16::MAX]) } else { truth };
+                Ask::reply(Ok(Answer { load, took_ms: said(answer.took_ms), toll_ms: said(answer.toll_ms), ..answer }))
             }
             Request::GetSums(GetSums { answer, .. }) if has(Trick::LieInFurtherSums) => {
                 let mut sums = decode(&truth.await?)?;

@@ -19,9 +19,9 @@ enum Event {
 use Event::*;
 
 /// What follows the last event, when 38 of 40 servers are asked for one sum each and are expected to take 100 ms.
-fn after(events: &[Event], round_trip: Duration) -> String {
+fn after(events: &[Event], fetching: Duration) -> String {
     let scheme: Scheme = Settings::default().try_into().unwrap();
-    let plan = Plan { asked: 38, widths: [6].into_iter().collect(), expected: Duration::from_millis(100), round_trip };
+    let plan = Plan { asked: 38, widths: [6].into_iter().collect(), expected: Duration::from_millis(100), fetching };
     let (started, mut health, mut sent) = (Instant::now(), [Health::default(); 40], [None; 40]);
     let (mut hedge, mut now, mut next) = (Hedge::new(scheme, plan, 0..40, started), started, Next::Decode);
     for event in [At(0)].iter().chain(events) {
