@@ -59,7 +59,9 @@ impl Service for RelayingLibrarian {
                 page => page,
             },
             Pin(_) | Park(_) | Retrieve(_) | GetNews(_) | GetCatchUp(_) | GetOutline(_) | GetBlob(_) | GetFronts(_)
-            | GetAncestry(_) | Certify(_) | GetSurvey(_) => self.relay().handle_for(account, request).await,
+            | GetAncestry(_) | Certify(_) | GetSurvey(_) | CallRoll(_) => {
+                self.relay().handle_for(account, request).await
+            }
             request => librarian.handle_for(account, request).await,
         }
     }

@@ -93,6 +93,9 @@ pub enum Refusal {
     /// Or a forgotten choice would publish a collection's document.
     #[error("you are a member of a collection, so a write must name a collection or everybody")]
     NoDestination,
+    /// A relay has not heard from enough servers for a while. That is its own view, which a [roll call](crate::messages::CallRoll) tests.
+    #[error("too few servers are available from there")]
+    FewHeard,
 }
 
 impl Refusal {

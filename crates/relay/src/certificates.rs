@@ -36,7 +36,11 @@ impl Relay {
         }
         let round = {
             let mut rounds = self.certificates.0.lock();
-            rounds.get(&key).filter(|round| !matches!(round.peek(), Some(Err(_)))).unwrap_or_else(|| {
+            let known = rounds.get(&key).filter(|round| !matches!(round.peek(), Some(Err(_))));
+            if known.is_none() {
+                self.check_hearing(&members, members.roster.scheme.vote_quorum())?;
+            }
+            known.unwrap_or_else(|| {
                 // In a task of its own, so that it ends whether or not its first reader stays.
                 let round = async move { certify(&members, head).await }.boxed().shared();
                 tokio::spawn(round.clone());

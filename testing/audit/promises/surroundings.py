@@ -80,4 +80,39 @@ def paused_devices(episodes: Episodes) -> None:
         episodes._all_read({"name": "hot-0"})
 
 
-SURROUNDINGS = {story.__name__: story for story in (slow_lines, silent_names, folders_away, paused_devices)}
+def _drop_for_a_while(episodes: Episodes, rules: list[str]) -> None:
+    """Gives each relay its rule. No node counts as down for that, so it excuses nothing."""
+    library = episodes.library
+    for relay, rule in zip(library.relays, rules):
+        relay.rules = [rule]
+    library.firewall()
+    sleep(episodes.lots.uniform(6, 10))
+    episodes._all_read(episodes._acknowledged())
+    for relay in library.relays:
+        relay.rules = []
+    library.firewall()
+
+
+def split_views(episodes: Episodes) -> None:
+    """Each relay loses its route to another 7 or 8 servers. Then all lose the same 7, and then all 40."""
+    relays, order = episodes.library.relays, episodes._some(40)
+    count = episodes.lots.choice([7, 8])
+    different = [order[at * count % 32 :][:count] for at in range(len(relays))]
+    for missed in different, [order[:7]] * len(relays), [order] * len(relays):
+        ports = [",".join(server.ports for server in servers) for servers in missed]
+        rules = [f"out meta skgid {relay.group} tcp dport {{ {of} }} drop" for relay, of in zip(relays, ports)]
+        _drop_for_a_while(episodes, rules)
+
+
+def trickling_relay(episodes: Episodes) -> None:
+    """What one relay sends to its readers is held to a rate, perhaps with six servers down."""
+    nodes = episodes._six() if episodes.lots.random() < 0.5 else []
+    ports, kilobytes = episodes.library.relays[0].ports, episodes.lots.choice([30, 120, 600])
+    _drop_for_a_while(episodes, [f"in tcp sport {{ {ports} }} limit rate over {kilobytes} kbytes/second drop"])
+    episodes.library.mend(nodes)
+
+
+SURROUNDINGS = {
+    story.__name__: story
+    for story in (slow_lines, silent_names, folders_away, paused_devices, split_views, trickling_relay)
+}

@@ -56,7 +56,7 @@ pub fn message(input: &[u8]) {
         ($($call:ty),*) => { $(round_trip::<<$call as Call>::Reply>(input);)* };
     }
     replies!(GetStatus, GetRoster, OfferRoster, GetManifests, GetBlob, Attest, Ask, GetPiece, Write, Pin, Retrieve);
-    replies!(GetCatchUp, GetOutline, GetAncestry, Certify);
+    replies!(GetCatchUp, GetOutline, GetAncestry, Certify, CallRoll);
     round_trip::<Refusal>(input);
     round_trip::<Request>(input);
     round_trip::<Option<Signed<Credential>>>(input);

@@ -215,7 +215,8 @@ fn a_relay_passes_on_no_query_that_is_longer_than_any_library_needs() {
                         aim,
                         span: Default::default(),
                         axes: Default::default(),
-                        time_left_ms: 4400
+                        time_left_ms: 4400,
+                        has_seen_quorum: false
                     })
                     .await
                     .is_err()

@@ -351,7 +351,7 @@ fn a_relay_that_falsely_reports_an_outage_spoils_no_read_on_a_slow_line() {
         let started = Instant::now();
         reader.get(&load.name(0)).await.unwrap();
         assert!(started.elapsed() > REFUSAL_DUE, "the line was meant to take longer than a refusal may");
-        let is_roll_call = |request: &Request| matches!(request, Request::Pin(pin) if pin.keys.is_empty());
+        let is_roll_call = |request: &Request| matches!(request, Request::CallRoll(_));
         assert!(line.requests.lock().iter().any(is_roll_call), "the roll was meant to be called");
     });
 }

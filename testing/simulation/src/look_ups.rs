@@ -263,7 +263,9 @@ fn a_relay_gives_a_look_ups_queries_out_once_and_then_says_that_it_lacks_the_set
         let News { head, is_parked, .. } = news().await;
         let lacks = async |span| {
             let (queries, aim, axes) = (Queries::Parked(id), Default::default(), Default::default());
-            let outcome = relay.call(Retrieve { head, queries, aim, span, axes, time_left_ms: 4000 }).await;
+            let outcome = relay
+                .call(Retrieve { head, queries, aim, span, axes, time_left_ms: 4000, has_seen_quorum: false })
+                .await;
             outcome.err() == Some(Refusal::Missing)
         };
         assert!(is_parked && !lacks(LOOK_UP).await);

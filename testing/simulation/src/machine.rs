@@ -116,6 +116,8 @@ pub struct Cable {
     pub deaf_to: Vec<Role>,
     /// The roles that its packets do not reach.
     pub mute_to: Vec<Role>,
+    /// The machines that it has no route to, either way. They are up all the same.
+    pub misses: Vec<String>,
     /// Machines on one island reach each other regardless.
     pub island: Option<usize>,
     /// Without power, it does not even reset connections.
@@ -209,7 +211,8 @@ impl Machine {
         let (ours, theirs) = (&self.state.lock().cable, &other.state.lock().cable);
         let together = ours.island.is_some() && ours.island == theirs.island;
         let cut = ours.mute_to.contains(&other.role) || theirs.deaf_to.contains(&self.role);
-        !ours.dark && !theirs.dark && (together || !cut)
+        let has_route = !ours.misses.contains(&other.name) && !theirs.misses.contains(&self.name);
+        has_route && !ours.dark && !theirs.dark && (together || !cut)
     }
 }
 

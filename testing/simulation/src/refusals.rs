@@ -500,7 +500,8 @@ fn a_roll_call_and_the_attempt_after_it_are_the_same_calls_for_any_name() {
             let accuse = |_, _| refuse(Refusal::Unavailable("7 servers are down".into()));
             let reader = Reader::new(load, "relay-0", move |request, reply| on_queries(request, reply, accuse));
             reader.client.get(&name).await.unwrap();
-            assert_eq!((reader.count("relay-1", "Pin"), reader.count("relay", "Retrieve")), (2, 2));
+            let asked = ["CallRoll", "Pin"].map(|kind| reader.count("relay-1", kind));
+            assert_eq!((asked, reader.count("relay", "Retrieve")), ([1, 1], 2));
             let mut calls = reader.calls.lock().clone();
             calls.sort();
             visits.push(calls);

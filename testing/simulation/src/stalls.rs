@@ -179,7 +179,7 @@ fn disks_that_take_no_writes_refuse_no_slow_read() {
             let (reader, line) = reader_on_a_line(load, 400, 13 * SECOND / 5);
             assert!(reader.get_as(&name("long"), Class::Four).await.unwrap().bytes == Some(document));
             assert!(line.links.lock().iter().all(|node| node.starts_with("relay")), "servers saw the reader");
-            let is_roll_call = |call: &&(_, _, &str, usize)| call.2 == "Pin" && call.3 < 20;
+            let is_roll_call = |call: &&(_, _, &str, usize)| call.2 == "CallRoll";
             assert!(line.calls.lock().iter().filter(is_roll_call).count() > 0, "the relays were meant to be blocked");
         });
     }

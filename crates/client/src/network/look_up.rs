@@ -54,7 +54,7 @@ impl NetworkHalf {
 
         let ways = (parked.map(Queries::Parked), Queries::Enclosed(sealed.clone()));
         let queries = Aimed { head, sealed, aim: bytes, span, axes: Axes::Usual };
-        let replies = self.send(&attempt.route, &members, queries, ways, time_left).await?.with_spares().await;
+        let replies = self.send(attempt, &members, queries, ways, time_left).await?.with_spares().await;
         Ok(Finding::LookedUp(number, Arc::new(replies)))
     }
 }

@@ -187,7 +187,7 @@ impl Ranges<'_> {
         let short = set.has_left.then_some(Queries::Kept(set.id)).or(parked);
         let ways = (short, Queries::ToKeep(set.id, queries.sealed.clone()));
         let answered = loop {
-            match self.half.send(&attempt.route, &members, queries.clone(), ways.clone(), attempt.time_left()).await {
+            match self.half.send(attempt, &members, queries.clone(), ways.clone(), attempt.time_left()).await {
                 // A quick line can outrun the credential's allowance. A route that goes on saying so is late, like any other.
                 Err(Refusal::Throttled) => sleep(RETRY_PAUSE).await,
                 // Fresh queries would not help. It may be a relay's lie, so the other routes have their say first.

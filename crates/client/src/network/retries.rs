@@ -12,7 +12,8 @@
 //!   take on the slowest line.
 //! - **One attempt at a time sends megabytes,** for as long as it gets on. The others begin as usual, with a short query,
 //!   so a relay that calls for a long one without need holds nobody up. Bytes that are sent put off the cap too.
-//! - **A report of an outage stands unless some route shows that enough servers are there.** That route goes next.
+//! - **A report of an outage stands unless a quorum of the servers sign the roll,** by whichever routes. For a moment after
+//!   that, a route need reach only as many as decode.
 //!
 //! No event comes from the secret half, and the bytes due follow from the class alone.
 
@@ -20,8 +21,8 @@ use std::time::Duration;
 
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::timing::{
-    ATTEMPT_LATE, OUTAGE_CHECK_LIMIT, OUTAGE_REFUSAL_DUE, QUEUE_WAIT, REFUSAL_DUE, RELAY_SILENCE, RETRY_PAUSE,
-    ROLL_CALL_LIMIT, SLOWEST_LINE, USUAL_CALL, time_for,
+    ATTEMPT_LATE, CONNECT_LIMIT, LINK_PATIENCE, OUTAGE_CHECK_LIMIT, OUTAGE_REFUSAL_DUE, QUEUE_WAIT, REFUSAL_DUE,
+    RELAY_SILENCE, RETRY_PAUSE, ROLL_CALL_LIMIT, SLOWEST_LINE, USUAL_CALL, time_for,
 };
 
 /// Bytes put off the cap by no more than this, however many are due.
@@ -60,8 +61,14 @@ pub struct Retries {
     /// When an outage was reported, unless that has been refuted, and the best ground for it.
     reported: Option<Duration>,
     ground: Ground,
-    /// Since when the relays have been asked to refute it ahead of any report, unless one has.
-    asked_ahead: Option<Duration>,
+    /// From when a roll call that finds too few ends the operation. That takes a refusal by some attempt's route.
+    accused: Option<Duration>,
+    /// Since when the roll is being called.
+    roll_called: Option<Duration>,
+    /// What it has found, and whether every route has had its say.
+    found: Option<(Refusal, bool)>,
+    /// When a quorum last signed it.
+    signed: Option<Duration>,
     /// A route that has refuted it, and has yet to be tried.
     has_a_proven_route: bool,
     /// Whether a route that failed has been given another attempt.
@@ -74,8 +81,8 @@ pub enum Ground {
     /// The servers keep us waiting for a pin.
     #[default]
     Waiting,
-    /// A relay hears hardly any server, which may be its own trouble.
-    CutOffRelay,
+    /// A relay says that it is blocked, as it also does if it is cut off, or if the servers' disks are full.
+    Status,
     /// A route has found too few. No full line puts this off, or a relay could hide an outage behind filler.
     Word,
 }
@@ -184,7 +191,7 @@ impl Retries {
     pub fn excuse_pause(&mut self, span: Duration) {
         (self.deadline, self.end) = (self.deadline.saturating_add(span), self.end.saturating_add(span));
         self.attempts.iter_mut().for_each(|attempt| attempt.woke = Some(self.now + span));
-        self.reported.iter_mut().for_each(|at| *at += span);
+        self.reported.iter_mut().chain(&mut self.accused).for_each(|at| *at += span);
         self.excuse_attempts(span);
     }
 
@@ -204,7 +211,7 @@ impl Retries {
     fn excuse_attempts(&mut self, span: Duration) {
         let times = [&mut self.excused, &mut self.newly_excused, &mut self.progressed].into_iter();
         times
-            .chain(&mut self.asked_ahead)
+            .chain(&mut self.roll_called)
             .chain(self.attempts.iter_mut().map(|attempt| &mut attempt.began))
             .for_each(|it| *it += span);
     }
@@ -260,6 +267,10 @@ impl Retries {
                 attempt.age = Duration::ZERO;
             }
             (attempt.phase, attempt.reached) = (phase, self.now);
+            if let Some(Refusal::Unavailable(_)) = attempt.refusal() {
+                self.note_rumour(Ground::Word);
+                self.accused.get_or_insert(self.now);
+            }
         }
         if !self.attempts.iter().any(Attempt::is_running) {
             let had_no_turn =
@@ -341,22 +352,34 @@ impl Retries {
         }
     }
 
-    /// Some route says that too few servers are up.
-    pub fn note_outage(&mut self) {
-        self.note_rumour(Ground::Word);
+    /// A route says at once that it hears from too few servers. So they get the time to show themselves that it has not given them.
+    pub fn note_few_heard(&mut self) {
+        self.reported.get_or_insert(self.now.max(self.excused + CONNECT_LIMIT));
+        self.ground = Ground::Word;
+        self.accused.get_or_insert(self.now + CONNECT_LIMIT + OUTAGE_CHECK_LIMIT);
     }
 
-    /// The relays are being asked to show enough servers, or one has. That ends nothing, but the servers' word then need
-    /// not stand for as long.
-    pub fn note_asking_ahead(&mut self, begins: bool) {
-        self.asked_ahead = begins.then_some(self.now);
+    /// Whether we have turned to the servers while a relay is still at work, and know of no quorum.
+    pub fn may_call_the_roll_ahead(&self) -> bool {
+        let runs = |is_direct| self.attempts.iter().any(|it| it.is_running() && it.is_direct == is_direct);
+        self.now >= ATTEMPT_LATE && runs(true) && runs(false) && self.signed.is_none()
     }
 
-    /// Whether we have turned to the servers while a relay is still at work.
-    pub fn has_left_a_relay_for_the_servers(&self) -> bool {
-        [true, false]
-            .iter()
-            .all(|&is_direct| self.attempts.iter().any(|it| it.is_running() && it.is_direct == is_direct))
+    pub fn note_roll_call(&mut self) {
+        self.roll_called = Some(self.now);
+    }
+
+    /// Most servers have signed the roll, and yet too few. That `is_final` once every route has had its say.
+    pub fn note_few(&mut self, outage: Refusal, is_final: bool) {
+        self.found = Some((outage, is_final));
+        if self.ground == Ground::Status {
+            self.ground = Ground::Word;
+        }
+    }
+
+    /// Whether one has signed the roll a moment ago.
+    pub fn has_seen_quorum(&self) -> bool {
+        self.signed.is_some_and(|at| self.now < at + LINK_PATIENCE)
     }
 
     /// Something speaks of an outage.
@@ -365,17 +388,17 @@ impl Retries {
         self.reported.get_or_insert(self.now);
     }
 
-    /// A route has shown enough servers. `attempt` is the last by that route. One that failed before it pinned may have
-    /// met a moment's silence, and one such route gets another.
-    pub fn note_refuted(&mut self, attempt: Option<usize>, is_last_resort: bool) {
+    /// A quorum has signed the roll. `attempt` is the last by the route that showed most of them, which goes next if it
+    /// `is_a_relay`. One that failed before it pinned may have met a moment's silence, and one such route gets another.
+    pub fn note_quorum(&mut self, attempt: Option<usize>, is_a_relay: bool) {
         if let Some(attempt) = attempt.map(|number| &mut self.attempts[number])
             && !(attempt.is_running() || attempt.has_pinned || self.has_forgiven)
         {
             (attempt.phase, self.has_forgiven) = (Phase::Withdrawn, true);
         }
-        (self.reported, self.progressed) = (None, self.now);
-        self.has_a_proven_route =
-            !is_last_resort && attempt.is_none_or(|at| self.attempts[at].phase == Phase::Withdrawn);
+        (self.reported, self.accused, self.roll_called, self.found) = Default::default();
+        (self.signed, self.progressed) = (Some(self.now), self.now);
+        self.has_a_proven_route = is_a_relay && attempt.is_none_or(|at| self.attempts[at].phase == Phase::Withdrawn);
     }
 
     /// The attempt's relay has left the roster, or its roster was a thief's.
@@ -432,6 +455,15 @@ impl Retries {
         } else if matches!(direct, Some(Phase::Refused(why)) if !matches!(why, Refusal::Unavailable(_))) {
             // The servers themselves have refused, and a relay that takes so long will not do better.
             Next::GiveUp
+        } else if let Some(last) =
+            self.attempts.iter().rposition(Attempt::lacked_servers).filter(|_| !self.has_forgiven)
+        {
+            // With a quorum's signatures, fewer will do.
+            match self.signed {
+                Some(_) => (self.attempts[last].phase, self.has_forgiven) = (Phase::Withdrawn, true),
+                None => self.note_few_heard(),
+            }
+            wait(Duration::ZERO)
         } else if direct.is_none() && self.attempts.iter().any(Attempt::is_forgotten) {
             // A page's request may have gone into a dead connection, while others to the same relay show it alive.
             self.attempts.iter_mut().filter(|it| it.is_forgotten()).for_each(|it| it.phase = Phase::Withdrawn);
@@ -455,15 +487,17 @@ impl Retries {
             let theirs = self.attempts.iter().find(|attempt| attempt.is_direct && attempt.refusal().is_some());
             let is_under_way = self.attempts.iter().any(|attempt| attempt.has_pinned && attempt.is_running());
             let due = at + ROLL_CALL_LIMIT;
-            match theirs {
+            let is_confirmed = matches!(self.found, Some((_, true)));
+            let confirmed = self.accused.filter(|_| is_confirmed).unwrap_or(Duration::MAX);
+            confirmed.min(match theirs {
                 Some(_) if !is_under_way => (self.excused + 2 * OUTAGE_REFUSAL_DUE).clamp(at, due),
                 // We have heard from most of them, so no firewall of ours is to blame.
                 Some(theirs) if theirs.has_pinned => {
-                    let asked = self.asked_ahead.map_or(at, |asked| asked.min(at));
+                    let asked = self.roll_called.map_or(at, |asked| asked.min(at));
                     (self.excused + REFUSAL_DUE - USUAL_CALL).clamp(asked + ATTEMPT_LATE, due)
                 }
                 _ => due,
-            }
+            })
         });
         refusal_due.map_or(self.end, |due| due.min(self.end)).saturating_sub(self.now)
     }
@@ -509,11 +543,12 @@ impl Retries {
         let refusals = || self.attempts.iter().filter_map(Attempt::refusal);
         let agreed = |is_of_the_kind: fn(&&Refusal) -> bool| refusals().filter(is_of_the_kind).nth(1);
         let is_outage = |refusal: &&Refusal| matches!(refusal, Refusal::Unavailable(_));
+        let found = self.found.as_ref().map(|(outage, _)| outage);
         let of_the_servers = self.attempts.iter().filter(|attempt| attempt.is_direct).find_map(Attempt::refusal);
         let unrefuted = Refusal::Unavailable("too few servers are available".into());
         let reason = agreed(|refusal| matches!(refusal, Refusal::Denied(_)))
             .or(of_the_servers)
-            .or(self.reported.map(|_| refusals().find(is_outage).unwrap_or(&unrefuted)))
+            .or(self.reported.map(|_| refusals().find(is_outage).or(found).unwrap_or(&unrefuted)))
             .or(agreed(is_outage))
             .or(refusals().find(|refusal| matches!(refusal, Refusal::Busy | Refusal::Throttled)));
         let last_word = || {
@@ -580,6 +615,10 @@ impl Attempt {
             && self.age >= patience
             && self.credited < 2 * SLOWEST_LINE
             && self.has_the_line_until.is_zero()
+    }
+
+    fn lacked_servers(&self) -> bool {
+        matches!(self.refusal(), Some(Refusal::Unavailable(_) | Refusal::FewHeard))
     }
 
     fn refusal(&self) -> Option<&Refusal> {

@@ -54,6 +54,8 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         ),
         (GetOffer([0; 16]).into(), &[Reader, Writer, Admin, Relay, Librarian]),
         (GetVote(head).into(), &[Reader, Writer, Admin, Relay, Librarian]),
+        (CallRoll([0; 16]).into(), &[Reader, Writer, Admin]),
+        (SignRoll(digest).into(), &[Reader, Writer, Admin, Relay, Librarian]),
         (Certify(head).into(), &[Reader, Writer, Admin]),
         (Pin::new([0; 16]).into(), &[Reader, Writer, Admin]),
         (
@@ -64,6 +66,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
                 span: Default::default(),
                 axes: Default::default(),
                 time_left_ms: 4400,
+                has_seen_quorum: false,
             }
             .into(),
             &[Reader, Writer, Admin],
@@ -268,6 +271,7 @@ async fn a_credential_over_its_rate_is_held_to_it_and_starves_nobody() {
                     span: Default::default(),
                     axes: Default::default(),
                     time_left_ms: 4400,
+                    has_seen_quorum: false,
                 })
                 .await
                 .err();

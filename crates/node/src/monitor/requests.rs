@@ -41,6 +41,7 @@ impl Observer for Requests {
             Refusal::Throttled => "throttled",
             Refusal::Busy => "busy",
             Refusal::Behind | Refusal::Rebuilding => "behind",
+            Refusal::FewHeard => "unavailable",
             Refusal::FewWhole => "few_whole",
             Refusal::TimedOut => "timed_out",
             Refusal::OtherLibrarian => "other_librarian",

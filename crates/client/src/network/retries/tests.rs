@@ -62,7 +62,6 @@ fn story(world: &World) -> String {
                 Refuses(after, why) if now - began == *after => {
                     retries.reach(number, Phase::Refused(why.clone()));
                     if *why == outage() {
-                        retries.note_outage();
                         reported = Some(now);
                     }
                 }
@@ -71,7 +70,7 @@ fn story(world: &World) -> String {
         }
         let attempt_by = |attempts: &[(_, _, _)], relay| attempts.iter().rposition(|it| it.0 == Some(relay));
         if let Some((_, relay)) = world.refuted.filter(|&(after, _)| reported.is_some_and(|at| at + after == now)) {
-            retries.note_refuted(attempt_by(&attempts, relay), false);
+            retries.note_quorum(attempt_by(&attempts, relay), true);
         }
         loop {
             let is_untried =
@@ -283,7 +282,7 @@ fn a_pause_uses_up_no_time_and_no_route() {
 
 #[test]
 fn a_full_line_puts_off_a_rumour_but_not_a_routes_word_that_it_has_found_too_few() {
-    for (ground, left) in [(Ground::CutOffRelay, 2500), (Ground::Word, 500)] {
+    for (ground, left) in [(Ground::Status, 2500), (Ground::Word, 500)] {
         let (mut retries, _) = pinned();
         retries.note_rumour(ground);
         retries.excuse_crowding(ms(2000));
