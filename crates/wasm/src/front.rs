@@ -14,7 +14,7 @@ use lanternfold_protocol::timing::{BEAT, LINK_PATIENCE, SLOWEST_LINE, time_for};
 use lanternfold_protocol::trust::encoding::{decode, decode_sharing, encode};
 use lanternfold_protocol::trust::{Digest, Node, PublicKey};
 use lanternfold_protocol::warrant::{Autograph, Intent, Signer};
-use lanternfold_protocol::{Health, LineClock, Link, Network, Refusal, Versions, offload};
+use lanternfold_protocol::{Health, LineClock, Link, Network, Progress, Refusal, Versions, offload};
 use send_wrapper::SendWrapper;
 use wasm_bindgen::prelude::*;
 
@@ -92,7 +92,11 @@ impl Signer for Fronts {
 #[async_trait::async_trait]
 impl Link for FrontLink {
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
-        SendWrapper::new(self.0.call(request)).await
+        self.call_watched(request, &Progress::default()).await
+    }
+
+    async fn call_watched(&self, request: Bytes, progress: &Progress) -> Result<Bytes, Refusal> {
+        SendWrapper::new(self.0.call(request, progress)).await
     }
 
     fn health(&self) -> Health {
@@ -103,7 +107,7 @@ impl Link for FrontLink {
 }
 
 impl Front {
-    async fn call(self: &Rc<Self>, encoded: Bytes) -> Result<Bytes, Refusal> {
+    async fn call(self: &Rc<Self>, encoded: Bytes, progress: &Progress) -> Result<Bytes, Refusal> {
         let address = self.line.address_of(self.node).ok_or(Refusal::Unreachable)?;
         let request: Request = decode_sharing(&encoded)?;
         if let Request::GetBlob(GetBlob { digest, .. }) = request
@@ -121,7 +125,7 @@ impl Front {
             };
             // A browser does not say whether a request that failed had been sent.
             let (status, body) =
-                self.exchange(&url, request.name(), Some((&pass, &encoded))).await.ok_or(Refusal::Broken)?;
+                self.exchange(&url, request.name(), Some((&pass, &encoded)), progress).await.ok_or(Refusal::Broken)?;
             let has_old_ticket = status == 401 && passes.as_ref().is_some_and(|it| it.is_ticketed(&members, self.node));
             if !has_old_ticket || !refused.is_empty() {
                 return self.outcome_in(status, body);
@@ -135,7 +139,8 @@ impl Front {
         if self.line.addresses.via.is_some() {
             return None;
         }
-        let response = self.exchange(&format!("{address}/v1/blob/{digest}"), "GetBlob", None).await;
+        let response =
+            self.exchange(&format!("{address}/v1/blob/{digest}"), "GetBlob", None, &Progress::default()).await;
         let blob = Blob { digest, compressed: response.filter(|(status, _)| *status == 200)?.1 };
         offload(move || blob.open().is_ok().then_some(blob.compressed)).await
     }
@@ -157,7 +162,13 @@ impl Front {
     }
 
     /// The status and the whole body, without the beats before it. `call` is a pass and a request.
-    async fn exchange(self: &Rc<Self>, url: &str, kind: &str, call: Option<(&[u8], &[u8])>) -> Option<(u16, Bytes)> {
+    async fn exchange(
+        self: &Rc<Self>,
+        url: &str,
+        kind: &str,
+        call: Option<(&[u8], &[u8])>,
+        progress: &Progress,
+    ) -> Option<(u16, Bytes)> {
         self.line.activity.notify_one();
         self.line.pace.turn_of(kind).await;
         if Rc::strong_count(&self.under_way) == 1 {
@@ -181,7 +192,7 @@ impl Front {
             let arriving: Arriving = sent.await.ok()?.unchecked_into();
             self.hear();
             patience.set(LINK_PATIENCE);
-            Some((arriving.status(), self.read(&arriving).await?))
+            Some((arriving.status(), self.read(&arriving, progress).await?))
         };
         let response = tokio::select! {
             biased;
@@ -193,7 +204,7 @@ impl Front {
         response
     }
 
-    async fn read(&self, arriving: &Arriving) -> Option<Bytes> {
+    async fn read(&self, arriving: &Arriving, progress: &Progress) -> Option<Bytes> {
         let (mut body, mut arrival) = (Vec::new(), None);
         while let Ok(chunk) = arriving.read().await.ok()?.dyn_into::<Uint8Array>() {
             self.hear();
@@ -201,6 +212,7 @@ impl Front {
             let beats = if body.is_empty() { chunk.iter().take_while(|&&byte| byte == A_BEAT).count() } else { 0 };
             body.extend_from_slice(&chunk[beats..]);
             self.line.received_bytes.set(self.line.received_bytes.get() + (chunk.len() - beats) as u64);
+            progress.note_received(chunk.len() - beats);
             if !body.is_empty() {
                 arrival.get_or_insert_with(|| self.line.clock.begin_arrival()).note(chunk.len() - beats);
             }

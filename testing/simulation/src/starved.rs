@@ -31,9 +31,9 @@ fn known_bug_1800_a_write_completes_although_the_devices_first_calls_take_second
     assert!(matches!(outcome, Some(Ok(()))), "the write was given up: {outcome:?}");
 }
 
+/// Bug 1801.
 #[test]
-#[should_panic(expected = "it was called an outage")]
-fn known_bug_1801_nodes_that_take_six_seconds_over_each_call_are_not_called_an_outage() {
+fn nodes_that_take_six_seconds_over_each_call_are_not_called_an_outage() {
     let (shape, mut outcome) = (|| Shape { relays: 1, ..Shape::small() }, None);
     let report = run(1, shape, async |load| {
         sleep(SECOND).await;

@@ -40,6 +40,7 @@ mod sightings;
 mod spooling;
 mod status;
 mod transfers;
+mod trickle;
 mod unheld;
 mod unsent;
 mod upkeep;

@@ -2,11 +2,12 @@
 //!
 //! - **It hedges on silence.** An attempt ages, and each byte that is due makes it younger again, by the time that a slow
 //!   line needs for it. When every attempt is late or over, another begins. The late ones keep running.
+//! - **A relay that [trickles](super::trickle) is left as soon as one that is silent,** for the one that has been quicker.
 //! - **Time in which the device could not hear counts against nobody:** while it is paused, or its line is full of what is
 //!   due. An attempt that a pause has spoiled is made again.
 //! - **It has a budget:** five relays and then a last resort, each with so many fresh starts. No one party's word is final,
 //!   but two witnesses of overload end the hedging, which would only add to it. A witness is a relay that is full or late,
-//!   or the loads that the servers sign in a pin. A relay serves hedges last, so one that had no room for a hedge is
+//!   or the loads that the servers sign in a pin. What two have told the device's other reads counts too. A relay serves hedges last, so one that had no room for a hedge is
 //!   tried again if all else has ended. So, once, is one that was full a whole queue's wait ago.
 //! - **It has one cap:** the caller's deadline, which bytes put off in the same way, by at most the time that those due
 //!   take on the slowest line.
@@ -30,7 +31,7 @@ pub const LONGEST_DOWNLOAD: Duration = Duration::from_secs(600);
 /// Bytes a second. So many make an attempt a second younger, whether or not they fill the line.
 const SLOW_LINE: u64 = 48 << 10;
 
-const WITNESSES: usize = 2;
+pub const WITNESSES: usize = 2;
 const MOST_RELAYS: usize = 5;
 /// For each attempt. With the pauses between them they last about as long as the usual deadline.
 const FRESH_STARTS: u32 = 24;
@@ -100,6 +101,7 @@ struct Attempt {
     woke: Option<Duration>,
     /// Whether its relay was last asked to serve it after all others.
     is_hedge: bool,
+    has_trickled: bool,
     began: Duration,
     age: Duration,
     /// The bytes that have made it younger.
@@ -135,6 +137,10 @@ pub struct Situation {
     /// The servers themselves or, for a page, a librarian.
     pub has_untried_last_resort: bool,
     pub servers_are_busy: bool,
+    /// How many have lately told the device of overload.
+    pub witnesses: usize,
+    /// How much longer the first attempt's reply may take, if it has begun and a quicker relay is yet to be tried.
+    pub until_trickling: Option<Duration>,
     pub is_line_full: bool,
     /// How long a pin may take. Pins are cheap, so they are hedged early.
     pub pin_patience: Duration,
@@ -293,8 +299,9 @@ impl Retries {
         }
         (self.attempts[number].has_pinned, self.knows_roster) = (true, true);
         (self.attempts[number].pins_again, self.progressed) = (false, self.now);
-        let leads =
-            |(other, standing): (&Attempt, _)| other.phase != Phase::Pinning && matches!(standing, Standing::Timely(_));
+        let leads = |(other, standing): (&Attempt, _)| {
+            other.phase != Phase::Pinning && !other.has_trickled && matches!(standing, Standing::Timely(_))
+        };
         let stands_back = self.attempts[number].phase == Phase::Pinning && self.standings(situation).any(leads);
         self.reach(number, if stands_back { Phase::Withdrawn } else { Phase::Working });
         !stands_back
@@ -411,8 +418,13 @@ impl Retries {
         if self.ground == Ground::Waiting && self.attempts.iter().any(|it| it.is_direct && is_answered(it)) {
             self.reported = None;
         }
+        let until_trickling = situation.until_trickling.filter(|_| self.attempts[0].may_trickle());
+        if until_trickling == Some(Duration::ZERO) {
+            self.attempts[0].has_trickled = true;
+            return Next::TryRelay;
+        }
         let (left, standings) = (self.time_left(), Vec::from_iter(self.standings(situation)));
-        let wait = |longest: Duration| Next::Wait(longest.min(left));
+        let wait = |longest: Duration| Next::Wait(longest.min(left).min(until_trickling.unwrap_or(left)));
         let by_relays = || standings.iter().filter(|(attempt, _)| !attempt.is_direct);
         let timely =
             standings.iter().filter_map(|(_, it)| if let Standing::Timely(left) = it { Some(*left) } else { None });
@@ -426,9 +438,15 @@ impl Retries {
             is_waiting && relay.serves_others && attempt.age < 2 * ATTEMPT_LATE
         };
 
-        let may_try_relay = by_relays().count() < MOST_RELAYS && overloaded < WITNESSES;
+        let is_queued_behind_others =
+            by_relays().any(|(it, standing)| it.is_running() && *standing == Standing::Overloaded);
+        let is_overload_known = situation.witnesses >= WITNESSES;
+        let may_try_relay = by_relays().count() < MOST_RELAYS
+            && overloaded < WITNESSES
+            && !(is_overload_known && is_queued_behind_others);
         // Readers whom an overloaded relay turns away must not fall on the servers, or on a librarian.
-        let may_try_last_resort = overloaded == 0 || overloaded + usize::from(situation.servers_are_busy) < WITNESSES;
+        let may_try_last_resort =
+            overloaded == 0 || !is_overload_known && overloaded + usize::from(situation.servers_are_busy) < WITNESSES;
         let were_all_reset = self.now < self.excused + OUTAGE_REFUSAL_DUE
             && standings.iter().all(|(it, _)| matches!(it.refusal(), Some(Refusal::Broken | Refusal::Unreachable)));
         let check_left = self.reported.and_then(|at| (at + 2 * OUTAGE_CHECK_LIMIT).checked_sub(self.now));
@@ -504,6 +522,20 @@ impl Retries {
 
     pub fn is_outage_reported(&self) -> bool {
         self.reported.is_some()
+    }
+
+    /// Whether an outage is reported on no better ground than this, and neither a route nor the roll has borne that out.
+    pub fn has_only_a_rumour(&self, ground: Ground) -> bool {
+        let is_told = |it: &Attempt| it.lacked_servers() || it.is_direct && it.refusal().is_some();
+        self.reported.is_some() && self.ground <= ground && self.found.is_none() && !self.attempts.iter().any(is_told)
+    }
+
+    pub fn has_trickled(&self, number: usize) -> bool {
+        self.attempts[number].has_trickled
+    }
+
+    pub fn is_hedge(&self, number: usize) -> bool {
+        self.attempts[number].is_hedge
     }
 
     pub fn phase(&self, number: usize) -> &Phase {
@@ -615,6 +647,10 @@ impl Attempt {
             && self.age >= patience
             && self.credited < 2 * SLOWEST_LINE
             && self.has_the_line_until.is_zero()
+    }
+
+    fn may_trickle(&self) -> bool {
+        self.phase == Phase::Working && self.preparing == 0 && !self.has_trickled
     }
 
     fn lacked_servers(&self) -> bool {

@@ -14,6 +14,7 @@ use lanternfold_protocol::messages::{CallRoll, GetStatus, PinRound, Roll, State,
 use lanternfold_protocol::runtime::sleep;
 use lanternfold_protocol::timing::{OUTAGE_CHECK_LIMIT, WATCH_PAUSE};
 use lanternfold_protocol::{Peer, fresh};
+use parking_lot::Mutex;
 
 use super::NetworkHalf;
 use super::relays::IN_TURN;
@@ -33,10 +34,14 @@ impl NetworkHalf {
                 (Route::Relay(relay), roll.ok())
             })
         };
+        let starting = &Mutex::new(BTreeSet::new());
         let ask_server = |share| {
-            Either::Right(until_signed(members, share, PinRound::challenge(&[nonce])).map(move |signature| {
-                (Route::Direct, Some(Roll { nonces: vec![nonce], signatures: vec![(share, signature)] }))
-            }))
+            let note_starting = move || _ = starting.lock().insert(share);
+            Either::Right(until_signed(members, share, PinRound::challenge(&[nonce]), note_starting).map(
+                move |signature| {
+                    (Route::Direct, Some(Roll { nonces: vec![nonce], signatures: vec![(share, signature)] }))
+                },
+            ))
         };
         let relays = self.relays.in_order(members, 0).into_iter().filter(|_| !self.options.direct).map(Route::Relay);
         let mut later = Vec::from_iter(relays);
@@ -83,7 +88,7 @@ impl NetworkHalf {
             if signed.len() >= scheme.write_quorum() {
                 return best;
             }
-            if signed.len() >= scheme.servers / 2 {
+            if signed.len() >= scheme.servers / 2 || starting.lock().difference(&signed).count() > scheme.silent {
                 note_few(signed.len(), unheard.is_empty() && asking.is_empty() && later.is_empty());
             }
         }

@@ -10,14 +10,17 @@ use lanternfold_protocol::timing::{LARGE_CALL, LINK_PATIENCE, POLL_PAUSE, RETRY_
 use lanternfold_protocol::trust::{Digest, Signature};
 use lanternfold_protocol::{Members, Refusal};
 
-/// Asks the server of `share` until it signs.
-pub async fn until_signed(members: &Members, share: usize, challenge: Digest) -> Signature {
+/// Asks the server of `share` until it signs, and calls `is_starting` whenever it says so.
+pub async fn until_signed(members: &Members, share: usize, challenge: Digest, is_starting: impl Fn()) -> Signature {
     loop {
         match members.servers[share].call(SignRoll(challenge)).await {
             Ok(signature) if is_present(members, share, challenge, &signature) => return signature,
             // A reset says nothing of the server, and the link paces its own dialling.
             Err(Refusal::Broken) => sleep(RETRY_PAUSE / 10).await,
-            _ => sleep(RETRY_PAUSE).await,
+            outcome => {
+                matches!(outcome, Err(Refusal::Behind)).then(&is_starting);
+                sleep(RETRY_PAUSE).await;
+            }
         }
     }
 }
@@ -32,7 +35,7 @@ pub fn is_present(members: &Members, share: usize, challenge: Digest, signature:
 /// only a little longer than most have taken.
 pub async fn signatures(members: &Members, challenge: Digest) -> Vec<(usize, Signature)> {
     let (scheme, began) = (members.roster.scheme, Instant::now());
-    let sign = async |share| (share, until_signed(members, share, challenge).await);
+    let sign = async |share| (share, until_signed(members, share, challenge, || ()).await);
     let mut calls = FuturesUnordered::from_iter((0..scheme.servers).map(sign));
     let (mut signed, mut awaited, mut limit) = (Vec::new(), BTreeSet::from_iter(0..scheme.servers), 2 * LINK_PATIENCE);
     let may_sign = |&share: &usize| members.servers[share].health().silence <= LARGE_CALL;

@@ -24,6 +24,9 @@ struct World {
     relays: Vec<Conduct>,
     servers: Option<Conduct>,
     are_busy: bool,
+    /// Those who have told the device's earlier reads of overload.
+    witnesses: usize,
+    trickles_from: Option<u64>,
     /// The folds that the device awaits, beside this operation's.
     others_due: u64,
     /// How long after each report of an outage it is refuted, and by which relay.
@@ -85,6 +88,8 @@ fn story(world: &World) -> String {
                 has_untried_relay: untried.is_some(),
                 has_untried_last_resort: world.servers.is_some() && attempts.iter().all(|it| it.0.is_some()),
                 servers_are_busy: world.are_busy,
+                witnesses: world.witnesses,
+                until_trickling: world.trickles_from.map(|from| ms(from).saturating_sub(ms(now))).filter(|_| now > 0),
                 is_line_full: false,
                 pin_patience: ms(50),
             };
@@ -163,6 +168,30 @@ fn two_witnesses_of_overload_end_the_hedging() {
         (world(&[full()], Some(sound())), "0@0 S@10 ok@110"),
         (world(&[full(), full(), sound()], Some(sound())), "0@0 1@10 Busy@20"),
         (world(&vec![broken(); 9], Some(sound())), "0@0 1@10 2@20 3@30 4@40 S@50 ok@150"),
+    ]);
+}
+
+#[test]
+fn two_that_have_told_earlier_reads_end_it_too_and_one_does_not() {
+    let (full, sound) = (|| Refuses(10, Refusal::Busy), || Answers(100));
+    let told = |witnesses, relays: &[Conduct]| World { witnesses, ..world(relays, Some(sound())) };
+    check([
+        (told(1, &[Answers(3000), sound()]), "0@0 1@1500 ok@1600"),
+        (told(2, &[Answers(3000), sound()]), "0@0 ok@3000"),
+        (told(2, &[Holds, sound()]), "0@0 1@5000 ok@5100"),
+        (told(2, &[Silent, sound()]), "0@0 1@50 ok@150"),
+        (told(2, &[full(), sound()]), "0@0 1@10 ok@110"),
+        (told(1, &[full(), Refuses(10, Refusal::Broken)]), "0@0 1@10 S@20 ok@120"),
+        (told(2, &[full(), Refuses(10, Refusal::Broken)]), "0@0 1@10 Busy@20"),
+    ]);
+}
+
+#[test]
+fn a_relay_that_trickles_draws_one_hedge_and_runs_on() {
+    let trickling = |relays: &[Conduct]| World { trickles_from: Some(800), ..world(relays, Some(Answers(100))) };
+    check([
+        (trickling(&[Sends(60, 256), Answers(100)]), "0@0 1@800 ok@900"),
+        (trickling(&[Sends(60, 256), Sends(60, 256), Answers(100)]), "0@0 1@800 ok@4270"),
     ]);
 }
 
