@@ -25,6 +25,8 @@ Read them in this order. The first eight follow a retrieval, and the last three 
 | [one-round-trip](decisions/one-round-trip.md) | How can the pin, the catalog and nearly all of the query be taken off the path from a click to the document? |
 | [two-halves](decisions/two-halves.md) † | How did 4 servers learn what was read by timing the reader, and what stops that now? |
 | [retries-without-a-deadline](decisions/retries-without-a-deadline.md) | When does a reader try another route, and when does it give up, without guessing why a read is slow? |
+| [split-views](decisions/split-views.md) | How are reads served while each relay misses other servers, and still refused when seven are down? |
+| [trickles-and-overload](decisions/trickles-and-overload.md) | How does a reader tell a relay that trickles from its own slow line, and when does it stop hedging? |
 | [register-and-failover](decisions/register-and-failover.md) | How does a commit get one winner, with several librarians and no election? |
 | [provable-history](decisions/provable-history.md) | How does a device know that the library has not gone back, from one stored head and a Merkle proof? |
 | [cold-starts](decisions/cold-starts.md) | Why must servers that start all at once wait for a librarian? |

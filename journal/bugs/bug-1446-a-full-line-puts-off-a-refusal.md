@@ -32,7 +32,7 @@ Filler of 16 KiB a second is what an honest relay behind a slow line would send.
 ## The half for relays
 
 A lone relay's refusal waited behind the folds that it had already sent. Once the line has been full for half a second, a read that is 2 s old now asks that relay for its status, as it does where there are several.
-The status and the roll call go by [a second link](../../crates/protocol/src/link.rs) while the first is busy on a full line. A device has one such link for a relay, however many reads it makes.
+The status and the roll call went by a second link while the first was busy on a full line. That link is gone, since small calls now [pass long replies](../decisions/small-frames.md).
 A relay that is blocked by full disks [refuses no read](bug-1761-full-disks-refused-a-slow-read.md). Nothing changes for a reader without a relay.
 
 On real processes and busy cores, the case `1445-long-…` with `prompt 2000` was refused after 4 s, and after 11 before. At 10 Mbit/s it was 3 and 4. Those are single runs. The cases `1153-…` still pass.

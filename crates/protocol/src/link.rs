@@ -103,7 +103,6 @@ pub struct Peer {
     link: OnceLock<Arc<dyn Link>>,
     denies: AtomicBool,
     unanswered: Outstanding,
-    second: OnceLock<Box<Peer>>,
 }
 
 /// The bytes of the requests that may still be on their way.
@@ -133,17 +132,8 @@ impl Outstanding {
 impl Peer {
     /// A peer that `network` makes a link to when it is first called.
     pub fn new(node: Node, network: Arc<dyn Network>) -> Self {
-        let (link, denies, unanswered, second) = Default::default();
-        Self { node, network, link, denies, unanswered, second }
-    }
-
-    /// For a small call whose reply must not wait behind long ones. While those fill the line it goes by a second link,
-    /// which all such calls share.
-    pub fn past_the_queue(&self) -> &Self {
-        if self.unanswered.bytes() == 0 || !self.clock().is_full() {
-            return self;
-        }
-        self.second.get_or_init(|| Self::new(self.node.clone(), self.network.clone()).into())
+        let (link, denies, unanswered) = Default::default();
+        Self { node, network, link, denies, unanswered }
     }
 
     /// Sends one request, and decodes its reply.

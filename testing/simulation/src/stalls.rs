@@ -13,7 +13,7 @@ use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::timing::REFUSAL_DUE;
 use lanternfold_protocol::trust::encoding::decode;
 use lanternfold_protocol::trust::{Node, Role};
-use lanternfold_protocol::{Health, LineClock, Link, Network, Refusal};
+use lanternfold_protocol::{Health, LineClock, Link, Network, Priority, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -29,7 +29,7 @@ use crate::wide_rows::{name, put};
 const SECOND: Duration = Duration::from_secs(1);
 const PACKET: usize = 1400;
 
-/// A slow line as the transport has it. Connections take turns on it, and on each a reply waits for those before it.
+/// A slow line as the transport has it. Connections take turns on it, and on each a long reply waits for those before it.
 struct Line {
     network: Arc<dyn Network>,
     bytes_a_second: u64,
@@ -75,7 +75,7 @@ impl Link for Connection {
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
         let (line, kind) = (&self.line, decode::<Request>(&request)?.name());
         line.calls.lock().push((line.began.elapsed(), self.number, kind, request.len()));
-        let reply = self.link.call(request).await;
+        let (passes, reply) = (Priority::of(&request) == Priority::First, self.link.call(request).await);
         if matches!(reply, Err(Refusal::Broken | Refusal::Unreachable)) {
             while line.clock.is_full() {
                 sleep(SECOND / 10).await;
@@ -84,7 +84,8 @@ impl Link for Connection {
         if line.clock.is_full() {
             sleep(line.queueing).await;
         }
-        let (_order, arrival) = (self.order.lock().await, line.clock.begin_arrival());
+        let _order = if passes { None } else { Some(self.order.lock().await) };
+        let arrival = line.clock.begin_arrival();
         for packet in reply.iter().flat_map(|reply| reply.chunks(PACKET)) {
             let _turn = line.wire.lock().await;
             sleep(SECOND.mul_f64(packet.len() as f64 / line.bytes_a_second as f64)).await;
@@ -156,13 +157,13 @@ fn known_bug_1446_so_is_one_behind_the_sums_of_the_servers() {
 }
 
 #[test]
-fn many_slow_reads_share_one_second_link_to_their_relay_and_no_server_sees_them() {
+fn many_slow_reads_share_one_link_to_their_relay_and_no_server_sees_them() {
     holds_once(full_slots(1), async |load| {
         let ((reader, line), wanted) = (reader_on_a_line(load, 1000, SECOND / 2), load.name(0));
         for read in join_all((0..8).map(|_| reader.get(&wanted))).await {
             read.unwrap();
         }
-        assert_eq!(*line.links.lock(), ["relay-0"; 2]);
+        assert_eq!(*line.links.lock(), ["relay-0"]);
     });
 }
 

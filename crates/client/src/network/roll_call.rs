@@ -22,7 +22,7 @@ use super::route::Route;
 
 impl NetworkHalf {
     /// Resolves once a write quorum of the servers have signed, with a route that has shown enough of them to decode from.
-    /// Until then `note_few` is told how many have, and whether every route has had its say. While most are silent it is
+    /// Until then `note_few` is told how many have, and whether every route has had its say and no more are coming. While most are silent it is
     /// told nothing, since that may be our own line.
     pub(super) async fn call_the_roll(&self, note_few: impl Fn(usize, bool)) -> Option<Route> {
         let (members, nonce, clock) = (&self.members(), fresh::random(), self.network.clock());
@@ -30,7 +30,7 @@ impl NetworkHalf {
         let ask = |relay: Arc<Peer>, pause| {
             Either::Left(async move {
                 sleep(pause).await;
-                let roll = relay.past_the_queue().call(CallRoll(nonce)).await;
+                let roll = relay.call(CallRoll(nonce)).await;
                 (Route::Relay(relay), roll.ok())
             })
         };
@@ -49,7 +49,7 @@ impl NetworkHalf {
         later.extend(self.last_resorts());
 
         let (mut calls, mut signed, mut unheard) = (FuturesUnordered::new(), BTreeSet::new(), Vec::new());
-        let mut best = None;
+        let (mut best, mut signed_before, mut is_final) = (None, 0, false);
         // Others see the reader only if its own relays do not settle it at once, and of the servers only those that are missed.
         let mut step_ends = clock.now() + if asking.is_empty() { Duration::ZERO } else { OUTAGE_CHECK_LIMIT };
         loop {
@@ -67,6 +67,8 @@ impl NetworkHalf {
                 None => {
                     // A server that is out says nothing, so the servers have had their say after one step.
                     unheard.retain(|route| route.relay().is_some());
+                    is_final = unheard.is_empty() && later.is_empty() && signed_before == signed.len();
+                    signed_before = signed.len();
                     (asking, step_ends) = (std::mem::take(&mut later), clock.now() + OUTAGE_CHECK_LIMIT);
                 }
                 Some((route, roll)) => {
@@ -89,7 +91,7 @@ impl NetworkHalf {
                 return best;
             }
             if signed.len() >= scheme.servers / 2 || starting.lock().difference(&signed).count() > scheme.silent {
-                note_few(signed.len(), unheard.is_empty() && asking.is_empty() && later.is_empty());
+                note_few(signed.len(), is_final && signed_before == signed.len());
             }
         }
     }
@@ -98,7 +100,7 @@ impl NetworkHalf {
     /// One that is cut off counts too, since that is how it looks when most servers are down.
     pub(super) async fn until_a_relay_is_blocked(&self) {
         let watch = async |relay: Arc<Peer>| {
-            while !matches!(relay.past_the_queue().call(GetStatus).await, Ok(Status { state: State::Blocked, .. })) {
+            while !matches!(relay.call(GetStatus).await, Ok(Status { state: State::Blocked, .. })) {
                 // A thread that is held up must not make itself more work.
                 relay.clock().stopwatch().before(WATCH_PAUSE, pending::<()>()).await;
             }
