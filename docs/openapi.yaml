@@ -187,6 +187,33 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Receipt" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/move:
+    post:
+      operationId: move
+      summary: Move a document, or all under a prefix, with their details and their history
+      description: |
+        Needs a writer's profile. Writes are not private. Each document is moved by one write, and a prefix is not begun if
+        any of its new names is taken. After any other failure, repeat the request. `If-Match` holds for what is moved, and for what is replaced.
+      parameters:
+        - { name: name, in: query, required: true, schema: { type: string }, description: "A name, or a prefix that ends in `/`" }
+        - { name: to, in: query, required: true, schema: { type: string }, description: "The new name or prefix" }
+        - { name: to_collection, in: query, schema: { type: string }, description: "Without this or `to_everybody`, it stays in its collection" }
+        - { name: to_everybody, in: query, schema: { type: boolean } }
+        - { name: replace, in: query, schema: { type: boolean, default: false }, description: "Replace documents that have the new names" }
+        - { $ref: "#/components/parameters/IfMatch" }
+      responses:
+        "200":
+          description: The moves are acknowledged
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [snapshot, existed, moved]
+                properties:
+                  snapshot: { type: integer }
+                  existed: { type: boolean }
+                  moved: { type: integer, description: "How many documents. It is 0 if an earlier try had moved the whole prefix" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/retrievals:
     post:
       operationId: getSeveral

@@ -15,10 +15,14 @@ A name keeps its serial until its bytes change, so a device can tell by noting a
 | Replace only what this device stored | The simplest, and it covers a lost state folder. But the first sync after an `import`, or on a new machine, would call every changed file a conflict, and `--delete` could clear nothing out |
 | **Notes by name for each prefix, begun from the library as the first sync finds it** | Chosen. After that a missing note makes a conflict, so a torn file costs no correction |
 
-What stays open: a device's first sync, and the first after a declared loss, lets the folder win. Only the log knows who wrote a name, and a writer cannot read it.
+At first a device's first sync, and the first after a declared loss, let the folder win. Only the log knows who wrote a name, and a writer cannot read it.
 A review narrowed that in two ways. Typed details were part of what a first sync took as it found it, so a later edit of the file dropped them, also after an upgrade. A sync types none, so they now always count as a correction.
 And `sync top/m --prefix m` overwrote what `sync top` had just called a conflict. A first sync now begins from the notes of the device's other prefixes.
 An earlier release's ledger is read for its serials that are no longer listed: whatever is newer than the oldest of those, and not in it, counts as a correction.
+
+That was still a loss by plain use, and so was a sync that stored again what somebody had deleted. So the second option won after all, with two things to soften it. A `put` of a folder leaves notes for that folder's first sync.
+And what a first sync finds may still be deleted, though not replaced. A name that has a note and no document is a conflict, unless the sync itself took it away or has once seen it gone from both sides.
+A new device has no notes, so its puts ask the librarian to refuse a name that has a kept version. The price: after an `import`, or on a new machine, changed files take one `--overwrite`.
 
 Each put also says which snapshot it was decided on, so a correction that comes during the run is safe. A librarian looks back over 32,768 writes, so the listing is renewed every 10,000.
 Whether an unknown document has the file's bytes is asked of the librarian, by a put that no snapshot satisfies: the same bytes are left alone, and any others are refused.

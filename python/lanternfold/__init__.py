@@ -5,7 +5,17 @@ with Client("reader.toml") as library:
 """
 
 from .client import Client
-from .errors import BadInput, Error, LongDocument, NotAuthorised, NotFound, Refused, UnknownOutcome, VerificationFailed
+from .errors import (
+    BadInput,
+    Error,
+    Exists,
+    LongDocument,
+    NotAuthorised,
+    NotFound,
+    Refused,
+    UnknownOutcome,
+    VerificationFailed,
+)
 from .results import Details, Hit, Page, Receipt, TextPage
 
 __all__ = [
@@ -13,6 +23,7 @@ __all__ = [
     "Client",
     "Details",
     "Error",
+    "Exists",
     "Hit",
     "LongDocument",
     "NotAuthorised",

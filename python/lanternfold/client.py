@@ -113,6 +113,14 @@ class Client:
         """Deletes a document. An admin can restore it for a time."""
         return _of_existing(self._client.delete(name))
 
+    def move(self, old: str, new: str, *, to: "Client | None" = None, replace: bool = False) -> Receipt:
+        """Renames a document, or with a trailing `/` all under a prefix. Details and history go with them.
+
+        They stay in their collection unless `to` is the client of another. It raises `Exists` if a new name is taken,
+        unless told to `replace`. After any other error, repeat it.
+        """
+        return _of_existing(self._client.move_all(old, (to or self)._client, new, replace))
+
     def close(self) -> None:
         """Closes the connections. Until then, a client that has been used asks a relay for news twice a second."""
         if self._opened and self._owns_connections:

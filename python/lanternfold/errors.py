@@ -9,6 +9,10 @@ class BadInput(Error, ValueError):
     """The request cannot be right. Trying again will not help."""
 
 
+class Exists(BadInput):
+    """A document has the name that another was to be moved to."""
+
+
 class NotFound(Error, LookupError):
     """The library has no such document. To the servers, asking for it looked like any other retrieval."""
 

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import lanternfold
-from lanternfold import BadInput, Client, Details, LongDocument, NotAuthorised, NotFound
+from lanternfold import BadInput, Client, Details, Exists, LongDocument, NotAuthorised, NotFound
 
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = os.environ["LANTERNFOLD"]
@@ -100,6 +100,19 @@ class Package(unittest.TestCase):
             member.collection(None).put("form", b"A form.")
             member.collection(None).delete("form")
         self.assertRaises(NotAuthorised, self.reader.collection("A").get, "privileged")
+
+    def test_documents_are_moved_by_name_by_prefix_and_between_collections(self) -> None:
+        with Client("library/writer-A.toml", "member") as member:
+            own, everybodys = member.collection("A"), member.collection(None)
+            for name in ["open/1", "open/2"]:
+                own.put(name, name.encode())
+            self.assertRaises(Exists, own.move, "open/1", "open/2")
+            self.assertRaises(NotFound, own.move, "open/3", "open/4")
+            self.assertRaisesRegex(BadInput, "everybody", own.move, "open/1", "shown", to=member)
+            own.move("open/1", "open/3")
+            own.move("open/", "closed/", to=everybodys)
+            self.assertEqual(own.names("open/"), [])
+        self.assertEqual(self.reader.get_all(["closed/3", "closed/2"]), [b"open/1", b"open/2"])
 
     def test_a_collection_is_never_passed_over_as_an_unknown_option(self) -> None:
         self.assertRaises(TypeError, Client, "library/writer-A.toml", collection="A")

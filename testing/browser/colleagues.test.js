@@ -55,6 +55,23 @@ test("a row that looks the same after a refresh does not replace or delete a col
   await sees(page, "#writes li", "Deleted. Acknowledged");
 });
 
+test("a move takes no name that a colleague's document has, and the form comes back for another", async () => {
+  await dan.put("motion.txt", "To be filed");
+  await dan.put("filed/taken.txt", "Dan's own");
+  const page = await claraFinds("motion");
+  await click(page, "Move motion.txt");
+  await sees(page, "#moving", "keeps its details and its history");
+  await assertAccessible(page);
+  await fill(page, "#moving-name", "filed/taken.txt");
+  await click(page, "Move");
+  await sees(page, "#writes li", "Not moved: a document has the new name already");
+  await click(page, "Back to the form");
+  await fill(page, "#moving-name", "filed/");
+  await click(page, "Move");
+  await sees(page, "#writes li", "Moved to filed/motion.txt. Acknowledged");
+  assert.deepEqual([await dan.get("filed/motion.txt"), await dan.get("filed/taken.txt")], ["To be filed", "Dan's own"]);
+});
+
 /** Opens a document in the Library. Its list may be older than the text that is `shown`. */
 async function read(page, name, shown) {
   await click(page, "Library");

@@ -2,7 +2,7 @@ use std::io;
 use std::path::PathBuf;
 
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Damaged, SnapshotId, TextIndex, Unfit};
+use lanternfold_protocol::catalog::{Damaged, NameError, SnapshotId, TextIndex, Unfit};
 use lanternfold_protocol::keyring::{NoKey, Unopened};
 use lanternfold_protocol::queries::LookUp;
 use lanternfold_protocol::trust::{Epoch, EpochCause, Role};
@@ -68,6 +68,12 @@ pub enum Mistake {
     /// See [`Refusal::NoDestination`].
     #[error("{}; nothing was written", Refusal::NoDestination)]
     NoDestination,
+    #[error("{}", Refusal::Taken)]
+    Taken,
+    #[error(transparent)]
+    Name(NameError),
+    #[error("nothing was moved: {0}")]
+    Unmovable(&'static str),
     /// A node has found it, and says what in its own words.
     #[error(transparent)]
     Reported(Refusal),
@@ -239,6 +245,7 @@ impl From<Refusal> for Error {
             Refusal::Denied(why) => Self::NotAuthorised(Denial::Reported(why)),
             Refusal::Invalid(_) | Refusal::Purged => Self::Input(Mistake::Reported(refusal)),
             Refusal::NoDestination => Mistake::NoDestination.into(),
+            Refusal::Taken => Mistake::Taken.into(),
             Refusal::Undecided(_) => Self::UnknownOutcome(Doubt::LastTry(refusal)),
             Refusal::Malformed | Refusal::Fork(_) => Self::Verification(Mismatch::Message(refusal)),
             Refusal::Busy => Self::Refused(Cause::Overload),

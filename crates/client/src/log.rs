@@ -1,5 +1,6 @@
 //! The log of writes, and working out from it what to restore. No I/O.
 
+mod lineage;
 mod pages;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,7 @@ use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::encode;
 
+pub use self::lineage::{Lineage, Links, Stay};
 pub use self::pages::LogPages;
 use crate::Mismatch;
 
@@ -55,6 +57,8 @@ pub struct Logged {
     pub is_text: bool,
     /// Whether it is marked as a loss that an admin gave up.
     pub is_given_up: bool,
+    /// For each of a move's two entries, the name that the other one has.
+    pub other_name: Option<Name>,
 }
 
 /// Where in the log to begin.
@@ -79,8 +83,11 @@ impl Since {
 /// What undoing some writes comes to, for one name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Undo {
-    /// Send [`Change::Restore`](crate::Change::Restore) with this.
+    /// Send [`Change::Restore`](crate::Change::Restore) with this, or if [the entry](Log::entry) is of another name,
+    /// [`Change::RestoreMoved`](crate::Change::RestoreMoved).
     Restore(Option<u64>),
+    /// This entry moved its document, which can come back once it has been taken from the name that it has now.
+    Moved(u64),
     /// The name is as it should be.
     Done,
     /// There is no version to go back to.
@@ -132,16 +139,22 @@ impl Log {
             committed = committed.after(count, Digest::of(&item.bytes));
             log.ends.push(before.after(count, page));
             log.ends_as_read.push(log.end().after(count, page));
-            let logged = |(number, mut write): (u64, LogEntry)| {
+            let other_name = |at: usize| match entries[at].action {
+                Action::MovedHere => entries.get(at + 1).map(|away| away.name.clone()),
+                Action::MovedAway => entries.get(at.checked_sub(1)?).map(|here| here.name.clone()),
+                _ => None,
+            };
+            let other_names = Vec::from_iter((0..entries.len()).map(other_name));
+            let logged = |((number, mut write), other_name): ((u64, LogEntry), _)| {
                 let is_text = kept.get(&number).is_some_and(|&tag| tag != NameTag::of(keyring, &write.name, false));
                 let is_given_up = write.action == Action::Delete && write.by.holder.ends_with(LogEntry::GIVEN_UP);
                 if is_given_up {
                     write.by.holder.truncate(write.by.holder.len() - LogEntry::GIVEN_UP.len());
                 }
                 let is_kept = kept.contains_key(&number);
-                Logged { number, snapshot, unix_seconds, write, is_kept, is_text, is_given_up }
+                Logged { number, snapshot, unix_seconds, write, is_kept, is_text, is_given_up, other_name }
             };
-            (before.entries + 1..).zip(entries).map(logged).for_each(&mut each);
+            (before.entries + 1..).zip(entries).zip(other_names).map(logged).for_each(&mut each);
         }
         if committed == archive.log { Ok(log) } else { Err(Mismatch::LogPages) }
     }
@@ -192,10 +205,46 @@ impl Log {
         self.entries.iter().filter(move |one| is_chosen(&one.write.by)).skip_while(move |one| since.is_after(one))
     }
 
+    /// That of one name.
+    pub fn lineage(&self, name: &Name) -> Lineage {
+        let mut links = Links::default();
+        self.entries.iter().for_each(|one| links.note(one));
+        let mut lineage = links.lineage(vec![name.clone()]);
+        self.entries.iter().for_each(|one| lineage.note(one));
+        lineage
+    }
+
+    /// The entry with this number, unless it is lost.
+    pub fn entry(&self, number: u64) -> Option<&Logged> {
+        self.entries.binary_search_by_key(&number, |one| one.number).ok().map(|at| &self.entries[at])
+    }
+
+    /// The writes that changed what `name` holds, newest first. Those before a move are of the name that its document had then.
+    fn changes_of<'a>(&'a self, mut name: &'a Name) -> impl Iterator<Item = &'a Logged> {
+        let (mut entries, mut has_moved, mut is_over) = (self.entries.iter().rev(), false, false);
+        std::iter::from_fn(move || {
+            while !is_over {
+                let one = entries.find(|one| one.write.name == *name)?;
+                match (one.write.action, &one.other_name) {
+                    (Action::Reseal | Action::PurgeVersions, _) => continue,
+                    (Action::MovedAway, _) => return None,
+                    (Action::MovedHere, Some(from)) => (name, has_moved) = (from, true),
+                    // What that name had before this was some other document.
+                    (Action::Put(_), _) => is_over = has_moved && !one.write.existed,
+                    _ => {}
+                }
+                if one.write.existed || one.write.action != Action::MovedHere {
+                    return Some(one);
+                }
+            }
+            None
+        })
+        .fuse()
+    }
+
     /// The way back from the last deletion or replacement of `name`. Asking again once that is done changes nothing.
     pub fn undo_last(&self, name: &Name) -> Undo {
-        let changes_it = |one: &&Logged| one.write.name == *name && one.write.action != Action::Reseal;
-        let mut earlier = self.entries.iter().rev().filter(changes_it).peekable();
+        let mut earlier = self.changes_of(name).peekable();
         let restoring = earlier.next_if(|last| matches!(last.write.action, Action::Restore(Some(_))));
         // If the last version is gone, the one before it is not what was asked for.
         // Unless it was lost with its pieces: then that one is the best that is left.
@@ -219,23 +268,24 @@ impl Log {
         }
         let is_unwanted = |one: &Logged| unwanted.contains(&one.number);
         let last_lost = self.last_lost();
+        let way_back = |away: &Logged| way_back(away, &histories, is_unwanted);
         // A text is held against what its PDF will be once that has been undone too.
         let is_stray_text = |one: &Logged| {
             let pdf = one.write.name.of_pdf().filter(|_| one.is_text);
             let Some(history) = pdf.and_then(|pdf| histories.get(&pdf)) else { return false };
-            let then = match undo(history, last_lost, is_unwanted, |_| false) {
+            let then = match undo(history, last_lost, is_unwanted, |_| false, way_back) {
                 Undo::Restore(entry) => entry.and_then(|entry| upload_before(history, entry)),
                 _ => upload_before(history, u64::MAX),
             };
             upload_before(history, one.number) != then
         };
-        names.into_iter().map(|name| (name, undo(&histories[name], last_lost, is_unwanted, is_stray_text))).collect()
+        let undo = |name| undo(&histories[name], last_lost, is_unwanted, is_stray_text, way_back);
+        names.into_iter().map(|name| (name, undo(name))).collect()
     }
 
     /// The number of the last entry that is missing, or 0.
     fn last_lost(&self) -> u64 {
-        let is_lost = |number: &u64| self.entries.binary_search_by_key(number, |one| one.number).is_err();
-        self.gap.and_then(|gap| (1..=gap.resumed).rfind(is_lost)).unwrap_or(0)
+        self.gap.and_then(|gap| (1..=gap.resumed).rfind(|&number| self.entry(number).is_none())).unwrap_or(0)
     }
 
     /// Whether what this entry displaced is the text of another PDF than the one that has the name now.
@@ -253,13 +303,31 @@ fn upload_before(history: &[&Logged], mut before: u64) -> Option<u64> {
     for one in history.iter().rev() {
         match one.write.action {
             _ if one.number >= before => {}
-            Action::Describe | Action::Reseal => {}
+            Action::Describe | Action::Reseal | Action::PurgeVersions => {}
             Action::Restore(Some(entry)) => before = entry,
-            Action::Put(_) => return Some(one.number),
+            Action::Put(_) | Action::MovedHere => return Some(one.number),
             _ => return None,
         }
     }
     Some(0)
+}
+
+/// How the document that was moved `away` comes back. A move keeps no version, so it takes the first that was kept afterwards.
+fn way_back(away: &Logged, histories: &BTreeMap<&Name, Vec<&Logged>>, is_unwanted: impl Fn(&Logged) -> bool) -> Undo {
+    let mut last = away;
+    while let Some(name) = last.other_name.as_ref().filter(|_| is_unwanted(last))
+        && let Some(history) = histories.get(name)
+    {
+        let later = &history[history.partition_point(|one| one.number <= last.number)..];
+        match later.iter().find(|one| !matches!(one.write.action, Action::Reseal | Action::PurgeVersions)) {
+            Some(one) if one.write.action == Action::MovedAway => last = one,
+            Some(one) if one.is_kept => return Undo::Restore(Some(one.number)),
+            Some(_) => return Undo::NotKept,
+            None if *name == away.write.name => return Undo::Done,
+            None => return Undo::Moved(away.number - 1),
+        }
+    }
+    Undo::Overwritten(away.number - 1)
 }
 
 /// `history` is all the entries of one name.
@@ -268,6 +336,7 @@ fn undo(
     last_lost: u64,
     is_unwanted: impl Fn(&Logged) -> bool,
     is_stray_text: impl Fn(&Logged) -> bool,
+    way_back: impl Fn(&Logged) -> Undo,
 ) -> Undo {
     // The writes that the present document comes of. A restoring cancels those that it went back over.
     let mut standing: Vec<&Logged> = Vec::new();
@@ -280,13 +349,16 @@ fn undo(
                 // A text that arrives with its PDF has no entry, so only the deletion before it may show that.
                 let empty_before = |it: &&Logged| match it.write.action {
                     _ if !it.write.existed => Some(it.number),
-                    Action::Delete => Some(it.number + 1),
+                    Action::Delete | Action::MovedAway => Some(it.number + 1),
                     _ => None,
                 };
                 let last_empty = || history.iter().rev().filter(|it| it.number <= one.number).find_map(empty_before);
-                before = entry.or_else(last_empty).unwrap_or(0);
+                let is_undone =
+                    |it: &&&Logged| it.write.action == Action::MovedAway && way_back(it) == Undo::Restore(entry);
+                before = history.iter().find(is_undone).map(|it| it.number).or(entry).or_else(last_empty).unwrap_or(0);
             }
             Action::Purge if !is_unwanted(one) => break,
+            Action::PurgeVersions => {}
             // Without a version there is nothing to go back to, and the document is the same.
             Action::Reseal if !is_unwanted(one) || !one.is_kept => {}
             _ => standing.push(one),
@@ -307,14 +379,21 @@ fn undo(
     let before_first = history.iter().rev().filter(|one| one.number < first.number);
     let had_versions = before_first.take_while(|one| one.write.action != Action::Purge).any(|one| one.write.existed);
     let has_erased = had_versions && latest.iter().any(|one| one.write.action == Action::Purge);
-    let is_empty = matches!(last.write.action, Action::Delete | Action::Restore(None) | Action::Purge);
+    let is_empty = last.write.action.empties();
+    if first.write.action == Action::MovedAway && first.number > last_lost {
+        return match way_back(first) {
+            // Two documents may have changed places.
+            Undo::Moved(_) if !is_empty => Undo::Restore(None),
+            undo => undo,
+        };
+    }
     match (is_true(first), first.is_kept) {
-        (true, false) => Undo::NotKept,
+        (true, false) if first.write.action != Action::MovedAway => Undo::NotKept,
         // Even if the name is empty again: what was deleted last may have been somebody's upload.
         _ if first.number < last_lost => Undo::Untold(first.number),
         (false, _) if is_empty && has_erased => Undo::NotKept,
         (false, _) if is_empty => Undo::Done,
-        (true, true) => Undo::Restore(Some(first.number)),
+        (true, _) => Undo::Restore(Some(first.number)),
         (false, _) => Undo::Restore(None),
     }
 }

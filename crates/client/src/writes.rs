@@ -14,7 +14,7 @@ use crate::network::{Chunks, NetworkHalf};
 use crate::vetting::{self, Caution};
 use crate::{Client, Doubt, Error, Mistake};
 
-/// What became of a [put](Client::put_with).
+/// What became of a [put](Client::put_with) or a [move](Client::move_to).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stored {
     /// What the librarian says of it.
@@ -32,6 +32,12 @@ impl std::ops::Deref for Stored {
     type Target = Receipt;
 
     fn deref(&self) -> &Receipt {
+        &self.receipt
+    }
+}
+
+impl std::borrow::Borrow<Receipt> for Stored {
+    fn borrow(&self) -> &Receipt {
         &self.receipt
     }
 }
@@ -72,17 +78,21 @@ impl Client {
         let is_long = upload.document.is_long();
         let has_text = upload.text.is_some() && lacks_text.is_none();
         let receipt = self.store(WriteId::random(), name.clone(), upload).await?;
-        // A write needs no keys, so a new device has none to open its commit with.
-        if (has_text || earlier != earlier.for_one()) && self.network.has_outdated_keys() {
-            _ = self.ask(|network| async move { network.keep_keys_current().await }).await;
-        }
         let collection = self.scope.apply(&self.keyring(), &name).collection();
-        let last_serial = self.network.proofs.last_serial(receipt.snapshot, &self.keyring(), collection);
+        let last_serial = self.last_serial(&receipt, collection, has_text || earlier != earlier.for_one()).await;
         if has_text {
             lacks_text = self.displaced_text(&name, &receipt).await;
         }
         let withheld = (is_long && !self.members().roster.long_documents).then_some(Caution::Withheld);
         Ok(Stored { receipt, lacks_text, withheld, last_serial })
+    }
+
+    /// A write needs no keys, so a new device has none to open its commit with. It gets them if they are `needed`.
+    pub(crate) async fn last_serial(&self, receipt: &Receipt, collection: CollectionId, needed: bool) -> u64 {
+        if needed && self.network.has_outdated_keys() {
+            _ = self.ask(|network| async move { network.keep_keys_current().await }).await;
+        }
+        self.network.proofs.last_serial(receipt.snapshot, &self.keyring(), collection)
     }
 
     /// A text never takes the place of a document that somebody uploaded, and no receipt says so. The commit then has the PDF alone.
@@ -212,7 +222,7 @@ impl Client {
         written.inspect(|receipt| self.marks.sightings.note_number(receipt.snapshot))
     }
 
-    fn is_everybodys_by_omission(&self, name: &Name) -> bool {
+    pub(crate) fn is_everybodys_by_omission(&self, name: &Name) -> bool {
         !self.scope.is_chosen && name.collection() == CollectionId::EVERYBODY
     }
 

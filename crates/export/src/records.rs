@@ -164,7 +164,7 @@ pub struct Write {
 
 /// Each is the [`Action`] of the same name.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-#[serde(tag = "action", rename_all = "lowercase")]
+#[serde(tag = "action", rename_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum Deed {
     Put { bytes: u32 },
@@ -173,6 +173,9 @@ pub enum Deed {
     Restore { before: Option<u64> },
     Purge,
     Reseal,
+    MovedHere,
+    MovedAway,
+    PurgeVersions,
 }
 
 impl Document {
@@ -225,6 +228,9 @@ impl From<LogEntry> for Write {
             Action::Restore(before) => Deed::Restore { before },
             Action::Purge => Deed::Purge,
             Action::Reseal => Deed::Reseal,
+            Action::MovedHere => Deed::MovedHere,
+            Action::MovedAway => Deed::MovedAway,
+            Action::PurgeVersions => Deed::PurgeVersions,
         };
         Self { writer: by.holder, key: by.key, name: name.to_stored().into(), deed, existed }
     }
@@ -239,6 +245,9 @@ impl From<Deed> for Action {
             Deed::Restore { before } => Self::Restore(before),
             Deed::Purge => Self::Purge,
             Deed::Reseal => Self::Reseal,
+            Deed::MovedHere => Self::MovedHere,
+            Deed::MovedAway => Self::MovedAway,
+            Deed::PurgeVersions => Self::PurgeVersions,
         }
     }
 }

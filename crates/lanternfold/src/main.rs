@@ -14,6 +14,7 @@ mod give_up;
 mod import;
 mod index;
 mod migrate;
+mod mv;
 mod node;
 mod open;
 mod passphrase;
@@ -65,6 +66,8 @@ enum Command {
     Sync(put::sync::Sync),
     /// Delete a document. An admin can restore it, for 30 days unless the tenant chooses otherwise
     Rm(put::Rm),
+    /// Rename a document, or all under a prefix that ends in /, with their details and their history
+    Mv(mv::Mv),
     /// List names, from the catalog on this device
     Ls(browse::Ls),
     /// Find documents by name, title, citation or docket number, in the catalog on this device, or by their --text
@@ -122,10 +125,10 @@ enum Command {
 }
 
 /// The commands that take `--collection`. The others refuse it, and their help leaves it out.
-const IN_A_COLLECTION: [&str; 11] =
-    ["get", "put", "sync", "import", "rm", "ls", "search", "log", "restore", "purge", "reseal"];
+const IN_A_COLLECTION: [&str; 12] =
+    ["get", "put", "sync", "import", "rm", "mv", "ls", "search", "log", "restore", "purge", "reseal"];
 /// Likewise for `--everybody`.
-const FOR_EVERYBODY: [&str; 8] = ["get", "put", "sync", "import", "rm", "ls", "restore", "purge"];
+const FOR_EVERYBODY: [&str; 9] = ["get", "put", "sync", "import", "rm", "mv", "ls", "restore", "purge"];
 
 fn command_line() -> clap::Command {
     let all = Cli::command();
@@ -163,6 +166,7 @@ fn main() -> ExitCode {
         Command::Import(import) => import.run(&session),
         Command::Sync(sync) => sync.run(&session),
         Command::Rm(rm) => rm.run(&session),
+        Command::Mv(mv) => mv.run(&session),
         Command::Ls(ls) => ls.run(&session),
         Command::Search(search) => search.run(&session),
         Command::Open(open) => open.run(&session),

@@ -1,7 +1,9 @@
 //! An admin's `purge`. It succeeds only once the library has let go of the document's bytes, its words and its details.
 //! docs/undoing.md is its guide.
 
+mod copies;
 mod orders;
+mod striking;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -12,24 +14,35 @@ use futures::StreamExt;
 use lanternfold_client::{Catalog, Client, Error, Logged, Name};
 use lanternfold_intake::indexer::Goal;
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Item, NameTag};
+use lanternfold_protocol::catalog::Item;
 use lanternfold_protocol::messages::{Erased, Remnant};
 use lanternfold_protocol::timing::RETENTION;
 use lanternfold_protocol::trust::Role;
 use tokio::time::{Instant, sleep};
 
+use self::copies::{Copy, Sought};
 use self::orders::{Orders, Repeated};
+use self::striking::Striking;
 use crate::exit::{Code, Failure};
 use crate::session::{Session, online};
 use crate::terminal::shown;
+use crate::undo::in_a_sentence;
 
 /// How long it waits for the librarian's next step, and then for the servers.
 const ERASING_PATIENCE: Duration = Duration::from_secs(30);
 const WORDS_ARE_LEFT: &str = "its words may still be in the index of the text; purge again when this is mended";
+const COPIES_UNKNOWN: &str = "it is purged, but copies of it may remain; purge again when this is mended";
 
 #[derive(clap::Args)]
 pub struct Purge {
+    /// The document's name, or the one that it was last moved from
     name: String,
+    /// Also erase the same bytes under other names, in earlier versions and in other collections
+    #[arg(long)]
+    with_copies: bool,
+    /// Do not look for those
+    #[arg(long, conflicts_with = "with_copies")]
+    leave_copies: bool,
 }
 
 /// What a snapshot still has that may be the purged document's.
@@ -47,35 +60,41 @@ impl Purge {
         let (name, client) = (Name::new(&self.name)?, session.reader(false)?);
         online(async {
             let name = client.scoped(name).await?;
-            let catalog = client.admin().catalog(None).await?;
-            // If the log cannot tell, the order is carried out all the same.
-            let was_there =
-                if has_any_version(&catalog, &name) { Ok(true) } else { is_in_the_log(&client, &name).await };
-            let why =
-                "the log has no document of that name, so nothing was purged; check the spelling, and --collection";
-            anyhow::ensure!(!matches!(was_there, Ok(false)), Failure(Code::NotFound, why.into()));
-            let (orders, roster) = (Orders::of(session, &client)?, client.members().roster.version);
-            let marks = BTreeSet::from_iter(catalog.archive().purge_marks());
-            let receipt = client.admin().purge(name.clone()).await?;
-            eprintln!("As of snapshot {}, it can be neither retrieved nor restored.", receipt.snapshot);
-            let keep = |marks| {
-                let why =
-                    "this device cannot record the purge, to repeat it after a loss; purge again when that is mended";
-                orders.keep(&name, marks, receipt.snapshot, roster).context(why)
-            };
-            // At once, in case the library is about to stop.
-            keep(Vec::new())?;
-            let catalog = client.admin().catalog(Some(catalog)).await.context(WORDS_ARE_LEFT)?;
-            keep(orders::new_marks(&marks, &catalog))?;
-            let copies = erase(session, &client, Some(catalog), receipt.snapshot).await?;
-            if !receipt.existed {
-                was_there
-                    .context("no document had that name just now, and the log cannot tell whether one ever had")?;
-                eprintln!("The document had been deleted or purged before.");
+            // This one leaves each name in the collection that it has.
+            let client = client.everybodys();
+            let mut striking = Striking::new(&client, Orders::of(session, &client)?).await?;
+            let was_followed = striking.document(&name).await?;
+            // The rest goes on even if these fail, since the document itself must go.
+            let left = if self.leave_copies { Ok(Vec::new()) } else { striking.copies(self.with_copies).await };
+            let Striking { catalog, snapshot, names, others, .. } = striking;
+            let remnants = erase(session, &client, Some(catalog), snapshot).await?;
+            let on_remnants = report_on_remnants(&client, &names, remnants).await;
+            if !self.leave_copies {
+                was_followed?;
+                report_on_copies(&client, &left.context(COPIES_UNKNOWN)?, &others)?;
             }
-            report_on_copies(&client, &[name], copies).await
+            on_remnants
         })?
     }
+}
+
+fn report_on_copies(client: &Client, copies: &[Copy], others: &BTreeSet<Name>) -> Result<()> {
+    let keyring = client.keyring();
+    for Copy { name, entry, .. } in copies {
+        let version = entry.map_or(String::new(), |entry| format!(", as it was before entry {entry} of the log"));
+        eprintln!("The same bytes remain as {}{version}.", in_a_sentence(name, &keyring));
+    }
+    for name in others {
+        eprintln!("Another document once had this name, and remains as {}.", in_a_sentence(name, &keyring));
+    }
+    let why = match copies.is_empty() {
+        true => "purge that name too if you meant it. If not, add --leave-copies",
+        false => {
+            "it is purged, but those copies remain. Purge again with --with-copies to erase them too, or with --leave-copies"
+        }
+    };
+    anyhow::ensure!(copies.is_empty() && others.is_empty(), Failure(Code::Blocked, why.into()));
+    Ok(())
 }
 
 /// Repeats the purges of this device's that a declared loss has undone.
@@ -92,7 +111,10 @@ pub async fn repeat_those_lost(session: &Session, client: &Client, role: Role) -
         );
     }
     if !names.is_empty() {
-        report_on_copies(client, &names, erase(session, client, None, snapshot).await?).await?;
+        report_on_remnants(client, &names, erase(session, client, None, snapshot).await?).await?;
+        let mut catalog = client.admin().catalog(None).await?;
+        let copies = Sought::new(client, names, []).find(&mut catalog).await.context(COPIES_UNKNOWN)?;
+        report_on_copies(client, &copies, &BTreeSet::new())?;
     }
     let why = "other bytes have been stored under such a name since the loss, and a purge would erase those too. Save them, \
                `purge` the name, and `put` them again";
@@ -112,22 +134,6 @@ async fn erase(session: &Session, client: &Client, catalog: Option<Catalog>, pur
     let erased = until_erased(client, catalog, purged).await?;
     let copies = report_on_servers(client, erased).await?;
     report_on_relays(client, erased).await.map(|()| copies)
-}
-
-fn has_any_version(catalog: &Catalog, name: &Name) -> bool {
-    let tags = NameTag::purged_with(catalog.keyring(), name);
-    catalog.get(name).is_some() || catalog.archive().versions().any(|kept| tags.contains(&kept.tag))
-}
-
-/// A misspelling must neither pass for a purge nor bar that name. The log tells it from a document whose versions have expired,
-/// and from a purge that is repeated.
-async fn is_in_the_log(client: &Client, name: &Name) -> Result<bool> {
-    let mut was_there = false;
-    let (log, ..) =
-        client.admin().pass_over_log(|one| was_there |= one.write.existed && one.write.name == *name).await?;
-    let why = "a part of it was given up; check the spelling, and --collection";
-    anyhow::ensure!(was_there || log.gap.is_none(), Failure(Code::NotFound, why.into()));
-    Ok(was_there)
 }
 
 /// Returns a snapshot that needs nothing of what was purged at snapshot `purged`.
@@ -230,7 +236,7 @@ async fn report_on_servers(client: &Client, erased: u64) -> Result<Remnants> {
     Ok(remnants)
 }
 
-async fn report_on_copies(client: &Client, names: &[Name], mut copies: Remnants) -> Result<()> {
+async fn report_on_remnants(client: &Client, names: &[Name], mut copies: Remnants) -> Result<()> {
     let is_old = |one: &Remnant| matches!(one, Remnant::BeforeMigration(_));
     let are_all_new = futures::stream::iter(names).all(|name| came_after_the_move(client, name));
     if copies.values().flatten().any(is_old) && are_all_new.await {

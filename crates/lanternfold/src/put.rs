@@ -6,7 +6,7 @@ mod journal;
 mod ledger;
 pub(crate) mod outage;
 pub(crate) mod remarks;
-mod sending;
+pub(crate) mod sending;
 pub(crate) mod sync;
 pub(crate) mod window;
 
@@ -33,6 +33,7 @@ use self::ledger::Ledger;
 use self::outage::Prospects;
 use self::remarks::Remarks;
 use self::sending::{Outcome, listing, send_all};
+use self::sync::FolderPut;
 use self::window::Window;
 use crate::exit::{self, Code, Failure};
 use crate::open::pdf_command;
@@ -138,8 +139,14 @@ impl Put {
         };
         let relied_on = relied_on.filter(|_| unchanged > 0);
 
+        let is_one_folder = known.is_some() && self.paths.len() == 1;
+        let mut for_sync = is_one_folder.then(|| FolderPut::open(session, &client, &self.paths[0])).transpose()?;
         let note = |upload: &Upload, sent: &Sent| {
-            known.iter_mut().for_each(|(ledger, before)| ledger.note(upload, sent, before));
+            if let Some((ledger, before)) = &mut known {
+                ledger.note(upload, sent, before);
+                let last_serial = sent.last_serial.max(before.last_serial());
+                for_sync.iter_mut().for_each(|notes| notes.note(upload.name.as_str(), last_serial));
+            }
             Ok(())
         };
         let Outcome { stored, codes: failed, .. } = send_all(session, &client, &mut uploads, relied_on, remarks, note)?;
@@ -345,7 +352,7 @@ pub fn is_left_out_as_purged(place: &str, error: &anyhow::Error) -> bool {
     is_purged
 }
 
-fn complain(path: &Path, error: &anyhow::Error) -> Code {
+pub fn complain(path: &Path, error: &anyhow::Error) -> Code {
     eprintln!("lanternfold: {}: {error:#}", shown(path));
     exit::code(error)
 }

@@ -6,8 +6,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
-use lanternfold_client::{Cause, Client, Error, Gap, Logged, Name, Since, Undo};
-use lanternfold_protocol::catalog::{Action, LogEnd, LogEntry, Person};
+use lanternfold_client::{Cause, Client, Error, Gap, Links, Logged, Mistake, Name, Receipt, Since, Undo};
+use lanternfold_protocol::catalog::{Action, LogEnd, LogEntry, NameTag, Person};
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::unix_seconds;
 use serde_json::json;
@@ -26,7 +26,7 @@ const LAST_SECOND: u64 = 253_402_300_799;
 
 #[derive(clap::Args)]
 pub struct Log {
-    /// Only the writes to this name, in any collection unless one is chosen
+    /// Only the writes to this name, in any collection unless one is chosen, and to its document under other names
     name: Option<String>,
     /// Only this person's writes: their name as the log shows it, or the start of their key
     #[arg(long, value_name = "WHO")]
@@ -64,28 +64,45 @@ pub struct Restore {
 impl Log {
     pub fn run(self, session: &Session) -> Result<()> {
         let (name, client) = (self.name.as_deref().map(Name::new).transpose()?, session.reader(false)?);
-        let (log, archive, pages) = online(client.admin().pass_over_log(drop))??;
+        let mut links = Links::default();
+        let note = |one: Logged| name.iter().for_each(|_| links.note(&one));
+        let (log, archive, pages) = online(client.admin().pass_over_log(note))??;
         log.continues(self.continues.unwrap_or_default())
             .map_err(|why| Failure(Code::Verification, why.to_string()))?;
 
-        let (is_in_scope, keyring) = (in_scope(&client, session)?, client.keyring());
+        let keyring = client.keyring();
+        keyring.sealer(client.scope()).map_err(Error::from)?;
+        let pass = |each: &mut dyn FnMut(Logged)| {
+            lanternfold_client::Log::pass_over(&archive, &keyring, pages.items(&archive), each)
+                .map_err(Error::Verification)
+        };
+        let is_asked = |own: &Name| {
+            name.as_ref().is_none_or(|name| own.as_str() == name.as_str())
+                && (session.collection.is_none() || own.collection() == client.scope())
+        };
+        let (moved, mut followed) = (links.names(is_asked), BTreeSet::new());
+        if !moved.is_empty() {
+            let mut lineage = links.lineage(moved.clone());
+            pass(&mut |one| lineage.note(&one))?;
+            followed.extend(moved.iter().flat_map(|name| lineage.entries_of(name)));
+        }
         let is_chosen = |person: &Person| self.writer.as_deref().is_none_or(|who| is_called(person, who));
         let (mut out, mut written, mut since) = (BufWriter::new(std::io::stdout().lock()), Ok(()), self.since);
-        let show = |one: Logged| {
+        let mut show = |one: Logged| {
             if is_chosen(&one.write.by) {
                 since.take_if(|since| !since.is_after(&one));
                 if since.is_none()
-                    && is_in_scope(&one)
                     && written.is_ok()
-                    && name.as_ref().is_none_or(|name| one.write.name.as_str() == name.as_str())
+                    // The line of the entry before says it all.
+                    && one.write.action != Action::MovedAway
+                    && (followed.contains(&one.number) || one.other_name.iter().chain([&one.write.name]).any(is_asked))
                 {
                     written =
                         writeln!(out, "{}", if self.json { as_json(&one, &keyring) } else { as_line(&one, &keyring) });
                 }
             }
         };
-        lanternfold_client::Log::pass_over(&archive, &client.keyring(), pages.items(&archive), show)
-            .map_err(Error::Verification)?;
+        pass(&mut show)?;
         unless_enough_was_seen(written.and_then(|()| out.flush()))?;
 
         let (LogEnd { entries, hash }, keeping) = (log.end(), client.members().roster.keeping);
@@ -107,17 +124,37 @@ impl Restore {
     pub fn run(self, session: &Session) -> Result<()> {
         let client = session.reader(false)?;
         match (&self.name, self.writer.as_deref().zip(self.since)) {
-            (Some(name), _) => online(restore_one(&client, Name::new(name)?, self.before))?,
+            (Some(name), _) => online(restore_one(&client, session, Name::new(name)?, self.before))?,
             (_, Some((who, since))) => online(undo_writer(&client, session, who, since, self.dry_run))?,
             _ => unreachable!("the arguments were checked"),
         }
     }
 }
 
-async fn restore_one(client: &Client, name: Name, before: Option<u64>) -> Result<()> {
+/// Sends the restoring that fits the name which the version was displaced under.
+async fn send(
+    client: &Client,
+    log: &lanternfold_client::Log,
+    name: &Name,
+    entry: Option<u64>,
+) -> Result<Receipt, Error> {
+    // This one leaves each name in the collection that it has. A move may have taken it out of the chosen one.
+    let client = client.everybodys();
+    match entry.and_then(|entry| log.entry(entry)).filter(|one| one.write.name != *name) {
+        Some(one) => client.admin().restore_moved(name.clone(), one.number).await,
+        None => client.admin().restore(name.clone(), entry).await,
+    }
+}
+
+async fn restore_one(client: &Client, session: &Session, name: Name, before: Option<u64>) -> Result<()> {
     let name = client.scoped(name).await?;
-    // With an entry given, only what may be a text needs the log.
-    let log = if before.is_none() || name.of_pdf().is_some() { Some(client.admin().log().await?.0) } else { None };
+    // With an entry given, only what may be a text needs the log, or a version of another name.
+    let is_own = async || {
+        let (tag, (_, archive)) = (NameTag::of(&client.keyring(), &name, false), client.admin().archive().await?);
+        anyhow::Ok(!archive.versions().any(|kept| Some(kept.entry) == before && kept.tag != tag))
+    };
+    let needs_log = before.is_none() || name.of_pdf().is_some() || !is_own().await?;
+    let log = if needs_log { Some(client.admin().log().await?.0) } else { None };
     let undo = match (before, &log) {
         (None, Some(log)) => log.undo_last(&name),
         _ => Undo::Restore(before),
@@ -131,8 +168,19 @@ async fn restore_one(client: &Client, name: Name, before: Option<u64>) -> Result
                 let fits = is_alone && client.admin().catalog(None).await?.get(&name).is_none();
                 ensure!(fits, Failure(Code::BadInput, why.into()));
             }
-            let client = log.map_or_else(|| client.clone(), |log| client.having_seen(log.snapshot()));
-            let outcome = client.admin().restore(name.clone(), Some(entry)).await;
+            if let Some((log, one)) = log.as_ref().and_then(|log| Some((log, log.entry(entry)?)))
+                && one.write.name != name
+            {
+                ensure!(log.lineage(&name).entries_of(&name).contains(&entry), Error::from(Mistake::NoSuchVersion));
+                let publishes = one.write.name.collection().is_titled() && !name.collection().is_titled();
+                let why =
+                    "that version was in a collection; add --everybody if every reader of the library may have it";
+                ensure!(!publishes || session.everybody, Failure(Code::BadInput, why.into()));
+            }
+            let outcome = match &log {
+                Some(log) => send(&client.having_seen(log.snapshot()), log, &name, Some(entry)).await,
+                None => client.admin().restore(name.clone(), Some(entry)).await,
+            };
             // The usual advice, to try again, would undo that write.
             let why = "nothing was restored, since somebody has just written it; see `lanternfold log NAME`";
             ensure!(!matches!(outcome, Err(Error::Refused(Cause::Changed))), Failure(Code::Other, why.into()));
@@ -151,6 +199,14 @@ async fn restore_one(client: &Client, name: Name, before: Option<u64>) -> Result
             return Err(Failure(Code::Other, why).into());
         }
         _ => {
+            let last = log.iter().flat_map(|log| &log.entries).rfind(|one| one.write.name == name);
+            if let Some(new) =
+                last.filter(|one| one.write.action == Action::MovedAway).and_then(|it| it.other_name.as_ref())
+            {
+                let new = in_a_sentence(new, &client.keyring());
+                let why = format!("it was moved to {new}, with its history; restore that name, or `mv` it back");
+                return Err(Failure(Code::NotFound, why).into());
+            }
             let why = "no earlier version is kept from the last change of that name; `lanternfold log NAME` says what \
                        became of it, and lists any older one for --before";
             return Err(Failure(Code::NotFound, why.into()).into());
@@ -170,13 +226,18 @@ async fn undo_writer(client: &Client, session: &Session, who: &str, since: Since
     log.gap.into_iter().for_each(|gap| eprintln!("{} What they did is not undone.", in_words(gap)));
     let theirs = |person: &Person| is_called(person, who);
     let (is_in_scope, keyring) = (in_scope(client, session)?, client.keyring());
-    let unwanted: Vec<_> = log.by(theirs, since).filter(|one| is_in_scope(one)).cloned().collect();
+    let mut unwanted: Vec<_> = log.by(theirs, since).filter(|one| is_in_scope(one)).cloned().collect();
     let Some(last) = unwanted.last().map(|last| last.number) else {
         return Err(Failure(Code::NotFound, format!("the log has no write by {who:?} since then")).into());
     };
+    // A document goes back by way of an earlier version.
+    if client.members().roster.keeping.seconds == 0 && unwanted.extract_if(.., |it| it.other_name.is_some()).count() > 0
+    {
+        eprintln!("Their moves are NOT undone, as the library keeps no versions. `lanternfold log` lists those.");
+    }
     let wanted = restores(&log, &unwanted);
     if is_dry_run {
-        report_what_stays(&log, &unwanted, &keyring);
+        report_what_stays(&log, &unwanted, &keyring, true);
         wanted
             .iter()
             .for_each(|(entry, name)| println!("{}\t{}", entry.map_or("remove", |_| "restore"), shown(name, &keyring)));
@@ -185,24 +246,28 @@ async fn undo_writer(client: &Client, session: &Session, who: &str, since: Since
 
     let progress = bar("Restoring", "{human_pos} of {human_len}", wanted.len() as u64);
     let (mut restored, mut failed, mut fruitless) = (BTreeMap::new(), BTreeMap::new(), 0);
+    // A name may have to be emptied before its own document can be moved back.
+    let mut sent = BTreeSet::new();
     while fruitless < FRUITLESS_ROUNDS {
         let mut wanted = restores(&log, &unwanted);
         wanted.retain(|(entry, name)| {
             let lacks_its_pdf = entry.is_some() && name.of_pdf().is_some_and(|pdf| failed.contains_key(&pdf));
-            !(restored.contains_key(name) || failed.contains_key(name) || lacks_its_pdf)
+            !(sent.contains(&(*entry, name.clone())) || failed.contains_key(name) || lacks_its_pdf)
         });
         let Some(wave) = wanted.chunk_by(|one, other| wave(one) == wave(other)).next() else { break };
         // One wait for all to settle, in place of one for each.
         let writer = client.provisional().having_seen(log.snapshot());
-        let restore =
-            async |(entry, name): &(_, Name)| (name.clone(), writer.admin().restore(name.clone(), *entry).await);
+        let restore = async |(entry, name): &(_, Name)| (*entry, name.clone(), send(&writer, &log, name, *entry).await);
         let mut outcomes = futures::stream::iter(wave).map(restore).buffer_unordered(RESTORED_AT_ONCE);
-        let restored_before = restored.len();
+        let sent_before = sent.len();
         fruitless += 1;
-        while let Some((name, outcome)) = outcomes.next().await {
+        while let Some((entry, name, outcome)) = outcomes.next().await {
             match outcome {
-                Err(error) if waits_for_the_next_round(&error, restored.len() > restored_before) => continue,
-                Ok(receipt) => _ = restored.insert(name, receipt.snapshot),
+                Err(error) if waits_for_the_next_round(&error, sent.len() > sent_before) => continue,
+                Ok(receipt) => {
+                    sent.insert((entry, name.clone()));
+                    restored.insert(name, receipt.snapshot);
+                }
                 Err(error) => {
                     progress.suspend(|| eprintln!("lanternfold: {}: {error}", name.as_str()));
                     failed.insert(name, exit::code(&error.into()));
@@ -211,11 +276,12 @@ async fn undo_writer(client: &Client, session: &Session, who: &str, since: Since
             progress.inc(1);
             fruitless = 0;
         }
+        drop(outcomes);
         log = client.admin().log().await?.0;
     }
     drop(progress);
 
-    let (names, mut codes) = report_what_stays(&log, &unwanted, &keyring);
+    let (names, mut codes) = report_what_stays(&log, &unwanted, &keyring, false);
     for (_, name) in restores(&log, &unwanted).into_iter().filter(|(_, name)| !failed.contains_key(name)) {
         eprintln!("lanternfold: {}: it is not put back yet; run this again", name.as_str());
         codes.push(Code::Refused);
@@ -258,12 +324,22 @@ fn wave((entry, name): &(Option<u64>, Name)) -> Option<usize> {
 }
 
 /// Prints the names that cannot be put back. Returns how many the entries touch, and a code for each that is lost or in doubt.
-fn report_what_stays(log: &lanternfold_client::Log, unwanted: &[Logged], keyring: &Keyring) -> (usize, Vec<Code>) {
+fn report_what_stays(
+    log: &lanternfold_client::Log,
+    unwanted: &[Logged],
+    keyring: &Keyring,
+    is_dry_run: bool,
+) -> (usize, Vec<Code>) {
     let (undone, mut codes) = (log.undo_all(unwanted.iter()), Vec::new());
     for (name, undo) in &undone {
         let shown = shown(name, keyring);
         match undo {
             Undo::Restore(_) | Undo::Done => {}
+            Undo::Moved(_) if is_dry_run => println!("restore\t{shown}"),
+            Undo::Moved(entry) => {
+                println!("left\t{shown}\tentry {entry} moved it, and it still has another name");
+                codes.push(Code::Other);
+            }
             Undo::Overwritten(entry) => println!("left\t{shown}\tsomebody else wrote it after entry {entry}"),
             Undo::Untold(entry) => {
                 println!(
@@ -292,16 +368,22 @@ fn in_words(Gap { lost, intact, resumed }: Gap) -> String {
     )
 }
 
-/// Without `--collection`, the entries of all collections count.
+/// Without `--collection`, the entries of all collections count. A move is in both of its own.
 fn in_scope(client: &Client, session: &Session) -> Result<impl Fn(&Logged) -> bool + use<>, Error> {
     client.keyring().sealer(client.scope())?;
     let only = session.collection.as_ref().map(|_| client.scope());
-    Ok(move |one: &Logged| only.is_none_or(|only| one.write.name.collection() == only))
+    let has = |one: &Logged, only| one.other_name.iter().chain([&one.write.name]).any(|it| it.collection() == only);
+    Ok(move |one: &Logged| only.is_none_or(|only| has(one, only)))
 }
 
 /// With its collection, unless that is everybody's.
 pub fn shown(name: &Name, keyring: &Keyring) -> String {
     keyring.title(name.collection()).map_or(name.as_str().into(), |title| format!("{}\tin {title}", name.as_str()))
+}
+
+pub fn in_a_sentence(name: &Name, keyring: &Keyring) -> String {
+    let place = keyring.title(name.collection()).map_or(String::new(), |title| format!(" in {title}"));
+    format!("{:?}{place}", name.as_str())
 }
 
 fn is_called(person: &Person, who: &str) -> bool {
@@ -316,7 +398,8 @@ fn verb(write: &LogEntry) -> &'static str {
         Action::Describe => "describe",
         Action::Restore(Some(_)) => "restore",
         Action::Restore(None) => "remove",
-        Action::Purge => "purge",
+        Action::Purge | Action::PurgeVersions => "purge",
+        Action::MovedHere | Action::MovedAway => "move",
         Action::Reseal => "reseal",
     }
 }
@@ -330,7 +413,9 @@ fn as_line(one: &Logged, keyring: &Keyring) -> String {
     // A provider chooses its subjects, and a terminal obeys control characters.
     let holder = holder.replace(char::is_control, " ");
     let kept = if one.is_kept { "\trestorable" } else { "" };
-    format!("{}\t{}\t{holder}\t{key:.12}\t{}\t{}{kept}", one.number, time(one), verb(&one.write), shown(name, keyring))
+    let from = one.other_name.as_ref().map_or(String::new(), |old| format!("\tfrom {}", shown(old, keyring)));
+    let name = shown(name, keyring);
+    format!("{}\t{}\t{holder}\t{key:.12}\t{}\t{name}{from}{kept}", one.number, time(one), verb(&one.write))
 }
 
 fn as_json(one: &Logged, keyring: &Keyring) -> String {
@@ -346,6 +431,10 @@ fn as_json(one: &Logged, keyring: &Keyring) -> String {
         "restorable": one.is_kept,
     });
     keyring.title(name.collection()).into_iter().for_each(|title| line["collection"] = json!(title));
+    if let Some(old) = &one.other_name {
+        line["from"] = json!(old.as_str());
+        keyring.title(old.collection()).into_iter().for_each(|title| line["from_collection"] = json!(title));
+    }
     match action {
         Action::Put(bytes) => line["bytes"] = json!(bytes),
         Action::Restore(Some(entry)) => line["before"] = json!(entry),

@@ -171,6 +171,14 @@ impl Library for Recorder {
         self.record("answer");
         Err(Error::Superseded)
     }
+    async fn move_all(
+        &self,
+        _: lanternfold_room::MoveOrder,
+        _: Option<Seen>,
+    ) -> Result<lanternfold_client::Moved, Error> {
+        Err(Error::UnknownOutcome(Doubt::Disconnected))
+    }
+
     async fn delete(&self, _: Name, _: Option<Seen>) -> Result<Receipt, Error> {
         Err(Error::UnknownOutcome(Doubt::Disconnected))
     }

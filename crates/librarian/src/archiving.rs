@@ -30,6 +30,7 @@ pub use self::deeds::Deeds;
 use self::deeds::Fetched;
 use self::shelving::Shelving;
 use self::unmarked::Unmarked;
+pub use self::written::Written;
 use crate::Calendar;
 use crate::seating::Put;
 use crate::stripes::Sources;

@@ -19,7 +19,19 @@ impl Librarian {
         by: Option<&Person>,
         write: &AnyWrite,
     ) -> Result<(), Refusal> {
-        let destination = write.destination();
+        for destination in write.destinations() {
+            self.check_member_of(members, by, write, destination).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_member_of(
+        &self,
+        members: &Members,
+        by: Option<&Person>,
+        write: &AnyWrite,
+        destination: Option<CollectionId>,
+    ) -> Result<(), Refusal> {
         if destination.map_or(members.roster.keys.collection_count() == 0, |it| it == CollectionId::EVERYBODY) {
             return Ok(());
         }

@@ -57,7 +57,7 @@ impl Room {
     pub fn check(&self, subject: &Subject) -> Result<(), Refusal> {
         let (eighths, fills_servers) = match subject {
             Subject::Document { edit: Edit::Put(_), .. } => (8, true),
-            Subject::Document { edit: Edit::Describe(_), .. } => (8, false),
+            Subject::Document { edit: Edit::Describe(_) | Edit::Move(_), .. } => (8, false),
             Subject::Index(IndexWrite::Store { .. }) => (9, true),
             _ => return Ok(()),
         };

@@ -4,6 +4,7 @@
 //! little padding. A plan follows from the catalog and the writes alone.
 
 mod losses;
+mod moves;
 mod roll;
 mod space;
 mod tidying;
@@ -14,8 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{
-    Bulk, Catalog, Commit, Details, EarlierDetails, Entry, Limits, Lodger, Manifest, Name, NameKey, NameTag, Outcome,
-    Packed, RecordSealer, Sealed, Seated, TextIndex, Unfit, Upload, WriteId,
+    Bulk, Catalog, Commit, Destination, Details, EarlierDetails, Entry, Limits, Lodger, Manifest, Name, NameKey,
+    NameTag, Outcome, Packed, Portion, RecordSealer, Sealed, Seated, TextIndex, Unfit, Upload, WriteId,
 };
 use lanternfold_protocol::keyring::{Keyring, Unopened};
 use lanternfold_protocol::trust::Digest;
@@ -70,7 +71,12 @@ pub enum Edit {
     Restore(Option<u64>),
     /// With the marks that it left before, if it is repeated.
     Purge(Vec<NameTag>),
+    PurgePart(Portion),
     Reseal,
+    Move(Destination),
+    RestoreMoved(u64),
+    /// What that comes to, once the version of this entry has been sealed for the name.
+    Restored(u64, Put),
 }
 
 /// What a put stores.
@@ -370,10 +376,17 @@ impl SeatingPlan<'_> {
             let (stripe, seat) = self.seat_of(&occupant.name).expect("what stands has a seat");
             sketch.filling(stripe).remove(seat, occupant.bulk());
         }
-        if let Edit::Put(put) = edit {
-            put.occupants().for_each(|new| _ = sketch.seat(new.bulk()));
+        match edit {
+            Edit::Put(put) => put.occupants().for_each(|new| _ = sketch.seat(new.bulk())),
+            Edit::Move(to) if self.has(&to.name) => return false,
+            Edit::Move(to) => {
+                let bulks = old.iter().flat_map(Put::occupants).map(|it| Bulk::of(&to.name, it.entry.stored as usize));
+                bulks.for_each(|bulk| _ = sketch.seat(bulk));
+            }
+            _ => {}
         }
-        sketch.changed.len() == self.sketch.changed.len() && (old.is_some() || !matches!(edit, Edit::Restore(Some(_))))
+        let restores = matches!(edit, Edit::Restore(Some(_)) | Edit::RestoreMoved(_));
+        sketch.changed.len() == self.sketch.changed.len() && (old.is_some() || !restores)
     }
 
     /// Gives nothing new a seat in these stripes, and does not tidy them.

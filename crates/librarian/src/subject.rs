@@ -45,6 +45,10 @@ impl Subject {
             Change::Restore(entry) => Edit::Restore(entry),
             Change::Purge => Edit::Purge(Vec::new()),
             Change::PurgeAgain(marks) => Edit::Purge(marks),
+            Change::PurgePart(portion) => Edit::PurgePart(portion),
+            Change::RestoreMoved(entry) => Edit::RestoreMoved(entry),
+            Change::Move(to) if to.name == name => return Err(Refusal::Invalid("it has that name already".into())),
+            Change::Move(to) => Edit::Move(to),
             Change::GiveUp(roots) => return Ok(Self::GiveUp { by, roots }),
             Change::Put(mut upload) => {
                 if let Some(heading) = upload.heading.take() {
@@ -64,7 +68,19 @@ impl Subject {
     }
 
     pub fn version_to_restore(&self) -> Option<u64> {
-        if let Self::Document { edit: Edit::Restore(entry), .. } = self { *entry } else { None }
+        match *self {
+            Self::Document { edit: Edit::Restore(Some(entry)) | Edit::RestoreMoved(entry), .. } => Some(entry),
+            _ => None,
+        }
+    }
+
+    /// The names that it writes.
+    pub fn names(&self) -> Vec<&Name> {
+        match self {
+            Self::Document { name, edit: Edit::Move(to), .. } => vec![name, &to.name],
+            Self::Document { name, .. } => vec![name],
+            _ => Vec::new(),
+        }
     }
 
     /// The long document that it puts, if any.

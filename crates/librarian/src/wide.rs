@@ -13,7 +13,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use lanternfold_net::gather::read_row;
 use lanternfold_protocol::catalog::{
-    ArchiveChanges, Arrival, CommitAttempt, Lodger, Piece, RowId, Shelf, Splice, WideChanges, WideRow,
+    ArchiveChanges, Arrival, CommitAttempt, Lodger, NameTag, Piece, RowId, Shelf, Splice, WideChanges, WideRow,
 };
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal, offload};
@@ -57,6 +57,8 @@ pub async fn write(
     // and outlives that one if its volume is given up.
     let heir = |entry: u64| {
         volumes.first().filter(|oldest| oldest.versions[0].entry < entry)?;
+        // If it has the purged bytes, they must go all the same.
+        (!archived.purged.contains(&NameTag::of_entry(entry))).then_some(())?;
         let gone = plan.catalog.archive().versions().find(|kept| kept.entry == entry)?;
         archive.versions().rfind(|kept| kept.tag == gone.tag && kept.entry < entry)
     };
@@ -72,6 +74,9 @@ pub async fn write(
         let before = Standing::of(row);
         if plan.has_lost(id) {
             widened.changes.dropped.push(id);
+        } else if let Some(lodger) = plan.renamed(row) {
+            widened.changes.dropped.push(id);
+            widened.add(vec![lodger], row.roots.clone(), Standing::Live, Arrival::Held);
         } else if let Some(after) = row.lodgers.iter().map(|it| fate(it, before)).find(|&after| after != before) {
             // So many versions that expire at once can wait for the next that does.
             let has_expired = before != Standing::Live && after == Standing::Gone;

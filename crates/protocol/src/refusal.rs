@@ -96,6 +96,9 @@ pub enum Refusal {
     /// A relay has not heard from enough servers for a while. That is its own view, which a [roll call](crate::messages::CallRoll) tests.
     #[error("too few servers are available from there")]
     FewHeard,
+    /// The move would replace a document, which its writer has not asked for. No try of it is applied.
+    #[error("a document has the new name already, so nothing was moved")]
+    Taken,
 }
 
 impl Refusal {

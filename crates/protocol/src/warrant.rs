@@ -183,9 +183,21 @@ impl AnyWrite {
         Some(write.name.collection()).filter(|&it| it != CollectionId::EVERYBODY || !write.is_by_omission)
     }
 
+    /// That one, and the collection that it moves a document to. Its writer must be able to write in both.
+    pub fn destinations(&self) -> Vec<Option<CollectionId>> {
+        let mut all = vec![self.destination()];
+        if let Self::Document(write) = self
+            && let Change::Move(to) = &write.change
+            && to.name.collection() != write.name.collection()
+        {
+            all.push(Some(to.name.collection()));
+        }
+        all
+    }
+
     /// Whether it asks for an earlier version.
     pub fn restores(&self) -> bool {
-        matches!(self, Self::Document(write) if matches!(write.change, Change::Restore(Some(_))))
+        matches!(self, Self::Document(write) if matches!(write.change, Change::Restore(Some(_)) | Change::RestoreMoved(_)))
     }
 }
 

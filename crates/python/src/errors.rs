@@ -5,6 +5,7 @@ use pyo3::prelude::*;
 
 pub fn raised(error: Error) -> PyErr {
     let class = match error {
+        Error::Input(lanternfold_client::Mistake::Taken) => "Exists",
         Error::Input(_) => "BadInput",
         Error::Refused(_) | Error::Superseded => "Refused",
         Error::Verification(_) => "VerificationFailed",

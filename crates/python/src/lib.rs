@@ -151,6 +151,10 @@ impl Client {
         Ok(json!(self.wait(py, self.client.delete(name(text)?))?).to_string())
     }
 
+    fn move_all(&self, py: Python, old: &str, there: &Self, new: &str, replace: bool) -> PyResult<String> {
+        Ok(json!(self.wait(py, self.client.move_all(old, &there.client, new, replace))?).to_string())
+    }
+
     fn close(&self, py: Python) {
         py.detach(|| self.client.steps().disconnect());
     }

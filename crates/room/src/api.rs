@@ -20,6 +20,7 @@ use serde_json::json;
 
 use crate::backend::Backend;
 use crate::exact::{IfMatch, NoParameters, Parameters, WholeBody, one_name, several_names};
+use crate::library::MoveOrder;
 use crate::problem::{Kind, Problem};
 use crate::{pace, tag};
 
@@ -32,7 +33,7 @@ const NAMES_LIMIT_BYTES: usize = 64 << 10;
 type Route = (Method, &'static str, MethodRouter);
 
 /// A list, where a router would do, so that a test can hold the description against it.
-pub fn routes() -> [Route; 11] {
+pub fn routes() -> [Route; 12] {
     fn route<T: 'static>(method: Method, path: &'static str, handler: impl Handler<T, ()>) -> Route {
         (method.clone(), path, on(method.try_into().expect("a standard method"), handler))
     }
@@ -43,6 +44,7 @@ pub fn routes() -> [Route; 11] {
         route(Method::GET, "/v1/document", get),
         route(Method::PUT, "/v1/document", put),
         route(Method::DELETE, "/v1/document", delete),
+        route(Method::POST, "/v1/move", move_all),
         route(Method::POST, "/v1/retrievals", get_several.layer(DefaultBodyLimit::max(NAMES_LIMIT_BYTES))),
         route(Method::GET, "/v1/status", status),
         route(Method::GET, "/v1/overview", overview),
@@ -246,6 +248,17 @@ async fn delete(
 ) -> Reply {
     let receipt = backend.delete(document.0.name, seen).await?;
     if receipt.existed { Ok(Json(receipt).into_response()) } else { Err(missing(receipt.snapshot)) }
+}
+
+async fn move_all(
+    Extension(backend): Extension<Arc<Backend>>,
+    order: Parameters<MoveOrder>,
+    IfMatch(seen): IfMatch,
+) -> Reply {
+    match backend.move_all(order.0, seen).await? {
+        moved if moved.existed => Ok((tag::header(backend.just_seen(moved.snapshot)), Json(moved)).into_response()),
+        _ => Err(Problem::new(Kind::NotFound, "The library holds no document of this name, or under this prefix.")),
+    }
 }
 
 async fn overview(Extension(backend): Extension<Arc<Backend>>, _: NoParameters) -> Reply {

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use lanternfold_client::search::{NamePage, SearchRequest, TextPage};
 use lanternfold_client::vetting::Caution;
 use lanternfold_client::{
-    About, Cause, Class, Details, EarlierDetails, Error, Fields, FixedDelay, Form, Name, Receipt, Retrieved, Seen,
+    About, Cause, Class, Details, EarlierDetails, Error, Fields, FixedDelay, Form, Moved, Name, Receipt, Retrieved,
+    Seen,
 };
 use lanternfold_intake::pdf::Sandbox;
 use parking_lot::Mutex;
@@ -19,7 +20,7 @@ use serde::Serialize;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::library::{Library, Status};
+use crate::library::{Library, MoveOrder, Status};
 use crate::problem::{Kind, Problem};
 use crate::search_index::{Indexed, SearchIndex};
 
@@ -317,6 +318,18 @@ impl Backend {
             Err(Error::Refused(Cause::Changed)) => Err(changed()),
             deleted => Ok(self.show(deleted?).await),
         }
+    }
+
+    pub async fn move_all(self: &Arc<Self>, order: MoveOrder, seen: Option<Seen>) -> Result<Moved, Problem> {
+        if order.to_everybody && order.to_collection.is_some() {
+            return Err(Problem::new(Kind::BadInput, "Give to_collection or to_everybody, not both."));
+        }
+        let moved = match self.library.move_all(order, seen).await {
+            Err(Error::Refused(Cause::Changed)) => return Err(changed()),
+            moved => moved?,
+        };
+        self.show(Receipt { snapshot: moved.snapshot, existed: moved.existed }).await;
+        Ok(moved)
     }
 
     /// For the snapshot of a retrieval, a listing or a receipt that has just come.

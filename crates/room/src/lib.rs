@@ -33,7 +33,7 @@ pub use guard::{Token, WeakToken};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use lanternfold_intake::pdf;
-pub use library::{Library, Status};
+pub use library::{Library, MoveOrder, Status};
 use tokio::net::TcpListener;
 
 /// PDFs that the room parses at a time.

@@ -7,14 +7,14 @@ use bytes::Bytes;
 use lanternfold_client::search::{SearchRequest, TextPage};
 use lanternfold_client::vetting::{Caution, Vetted};
 use lanternfold_client::{
-    About, Class, Client, Details, EarlierDetails, Error, HistoryId, LibraryStatus, Limits, Listing, Name, Names,
-    Receipt, Retrieved, Seen,
+    About, Class, Client, Details, EarlierDetails, Error, HistoryId, LibraryStatus, Limits, Listing, Moved, Name,
+    Names, Receipt, Retrieved, Seen,
 };
 use lanternfold_intake::details;
 use lanternfold_intake::pdf::Sandbox;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-/// Only `refresh`, `status`, `get_all`, `search_text`, `put` and `delete` use the network. [`Client`] describes them.
+/// Only `refresh`, `status`, `get_all`, `search_text`, `put`, `move_all` and `delete` use the network. [`Client`] describes them.
 #[async_trait]
 pub trait Library: Send + Sync + 'static {
     /// See [`Client::collection`].
@@ -74,8 +74,28 @@ pub trait Library: Send + Sync + 'static {
         seen: Option<Seen>,
         pdfs: &Sandbox,
     ) -> Result<(Receipt, Vec<Caution>), Error>;
+    /// See [`Client::move_all`].
+    async fn move_all(&self, order: MoveOrder, seen: Option<Seen>) -> Result<Moved, Error>;
     /// Removes a document.
     async fn delete(&self, name: Name, seen: Option<Seen>) -> Result<Receipt, Error>;
+}
+
+/// What is to be moved, and where to.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MoveOrder {
+    /// A name, or a prefix that ends in `/`.
+    pub name: String,
+    /// Likewise.
+    pub to: String,
+    /// The title of another collection.
+    pub to_collection: Option<String>,
+    /// Whether it goes to everybody's.
+    #[serde(default)]
+    pub to_everybody: bool,
+    /// Whether documents that have the new names are replaced.
+    #[serde(default)]
+    pub replace: bool,
 }
 
 /// What `lanternfold status` reports, and what that means for a reader.
@@ -203,6 +223,16 @@ impl Library for Client {
         let writer = seen.map_or_else(|| self.clone(), |seen| self.having_seen_exactly(seen));
         let stored = writer.put_with(name, bytes.clone(), details, heading, earlier, pdfs.text(bytes)).await?;
         Ok((stored.receipt, caution.into_iter().chain(stored.withheld).chain(stored.lacks_text).collect()))
+    }
+
+    async fn move_all(&self, order: MoveOrder, seen: Option<Seen>) -> Result<Moved, Error> {
+        let there = match order.to_collection {
+            Some(title) => self.collection(&title),
+            None if order.to_everybody => self.everybodys(),
+            None => self.clone(),
+        };
+        let writer = seen.map_or_else(|| self.clone(), |seen| self.having_seen_exactly(seen));
+        writer.move_all(&order.name, &there, &order.to, order.replace).await
     }
 
     async fn delete(&self, name: Name, seen: Option<Seen>) -> Result<Receipt, Error> {

@@ -64,6 +64,7 @@ impl From<Error> for Problem {
             Error::Input(why @ Mistake::NoDestination) => {
                 Self::new(Kind::BadInput, format!("{why}. Add collection=TITLE or everybody=true."))
             }
+            Error::Input(why @ Mistake::Taken) => Self::new(Kind::Exists, why),
             Error::Input(why) => Self::new(Kind::BadInput, why),
             Error::Refused(why) => Self::new(Kind::Refused, why),
             Error::Verification(Mismatch::Loss(loss)) => Self::new(Kind::Loss, loss),

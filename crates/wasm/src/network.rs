@@ -69,6 +69,9 @@ struct Write {
     is_one_of_many: bool,
     provisional: bool,
     seen: Option<u64>,
+    /// These two are a move's.
+    to_collection: Option<String>,
+    replace: bool,
 }
 
 #[wasm_bindgen]
@@ -303,6 +306,19 @@ impl NetworkHalf {
 
     pub async fn delete(&self, name: &str, options: JsValue) -> Outcome<JsValue> {
         Ok(self.written(self.half.run(self.writer(&from_js(&options)?).delete(name_of(name)?)).await?))
+    }
+
+    #[wasm_bindgen(js_name = moveAll)]
+    pub async fn move_all(&self, old: &str, new: &str, options: JsValue) -> Outcome<JsValue> {
+        let write: Write = from_js(&options)?;
+        let here = self.writer(&write);
+        let there = match &write.to_collection {
+            title if *title == write.collection => here.clone(),
+            Some(title) => self.client().collection(title),
+            None => self.client().everybodys(),
+        };
+        let moved = self.half.run(here.move_all(old, &there, new, write.replace)).await?;
+        Ok(self.written(Receipt { snapshot: moved.snapshot, existed: moved.existed }))
     }
 
     pub async fn settle(&self, snapshot: f64) -> Outcome<()> {

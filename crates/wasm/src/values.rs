@@ -28,6 +28,7 @@ impl Problem {
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let kind = match error {
+            Error::Input(lanternfold_client::Mistake::Taken) => "exists",
             Error::Input(_) => "input",
             Error::Refused(Cause::Overload) => "overload",
             Error::Refused(Cause::Throttled) => "throttled",

@@ -33,7 +33,7 @@ console.log(JSON.stringify(await page.evaluate(async (title) => {
   return found;
 }, "%s")));"""
 before = None if CONTROL else in_page(text_of("library/page.url"), VISIT % ("5,010", TITLE))
-must(library.admin("purge", "ruling-7.txt"))
+must(library.admin("purge", "ruling-7.txt", "--leave-copies"))
 must(library.writer("put", write("later-1.txt", "Later."), write("later-2.txt", "Later still.")))
 after = in_page(text_of("library/page.url"), VISIT % ("5,011", TITLE))
 print(before, after)

@@ -149,7 +149,7 @@ fn line(load: &Load, one: &lanternfold_client::Logged) -> Option<LogLine> {
         catalog::Action::Delete => Deed::Delete,
         catalog::Action::Restore(_) => Deed::Restore,
         catalog::Action::Purge => Deed::Purge,
-        catalog::Action::Describe | catalog::Action::Reseal => return None,
+        _ => return None,
     };
     let client = load.number_of(&one.write.by.key).unwrap_or(u32::MAX);
     Some(LogLine { client, name: one.write.name.as_str().into(), deed, snapshot: one.snapshot })

@@ -2,6 +2,8 @@
 export type ErrorKind =
   /** The caller's mistake, such as a name with a line break or a document that is too large. */
   | "input"
+  /** Nothing was moved, since a document has the new name. */
+  | "exists"
   /** Refused. A write that was refused was not applied, and never will be. */
   | "overload"
   | "throttled"

@@ -28,6 +28,7 @@ import type {
   Listed,
   LongClass,
   Progress,
+  MoveOptions,
   PutOptions,
   Receipt,
   Retrieved,
@@ -507,6 +508,17 @@ export class Reader {
   async delete(name: string, options: WriteOptions = {}): Promise<Receipt> {
     const write = this.#checkWrite(name, checkOptions(options, WRITE_OPTIONS));
     return this.#write(() => this.#network.delete(name, write));
+  }
+
+  /**
+   * Renames a document, or with a trailing `/` all under a prefix, with their details and their history. It fails as `exists`
+   * if a new name is taken, and after any other failure it can be repeated. If there was nothing to move, the receipt says so.
+   */
+  async move(name: string, to: string, options: MoveOptions = {}): Promise<Receipt> {
+    const write = this.#checkWrite(name, checkOptions(options, [...WRITE_OPTIONS, "toCollection", "replace"]));
+    checkName(to);
+    const toCollection = "toCollection" in options ? checkTitle(options.toCollection) : write.collection;
+    return this.#write(() => this.#network.moveAll(name, to, { ...write, toCollection }));
   }
 
   /** Replaces all of a document's details, without sending or retrieving it. If it does not exist, nothing changes. */

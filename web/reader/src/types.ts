@@ -171,6 +171,13 @@ export interface WriteOptions extends InCollection {
   seen?: number;
 }
 
+export interface MoveOptions extends WriteOptions {
+  /** The title of another collection, or `null` for everybody's. Without it a document stays in its own. */
+  toCollection?: string | null;
+  /** Whether documents that have the new names are replaced. */
+  replace?: boolean;
+}
+
 export interface DescribeOptions extends WriteOptions {
   /** Which of the details are to stay marked as guesses. */
   guessed?: string[];

@@ -19,6 +19,19 @@ test("a receipt for a write that the servers do not hold is not believed, and th
   assertFound(await reader.get("ruling"), bytes);
 });
 
+test("a move is conditional, overwrites nothing unasked, and takes a prefix", async () => {
+  const { reader } = await library.reader("writer");
+  const { snapshot } = await reader.put("open/1", bytes);
+  await reader.put("open/2", bytes);
+  await assert.rejects(reader.move("open/1", "open/2"), { kind: "exists" });
+  await assert.rejects(reader.move("open/2", "open/3", { seen: snapshot }), { kind: "changed" });
+  await assert.rejects(reader.move("open/2", "open/3", { toCollection: undefined }), { kind: "input" });
+  assert.equal((await reader.move("open/3", "open/4")).existed, false);
+  await reader.move("open/2", "open/3");
+  await reader.move("open/", "closed/");
+  for (const name of ["closed/1", "closed/3"]) assertFound(await reader.get(name), bytes);
+});
+
 test("a librarian's word that a write has settled is not believed", async () => {
   const { reader, librarians } = await library.reader("writer");
   const { snapshot } = await reader.put("unsettled", bytes, { provisional: true });

@@ -371,6 +371,11 @@ export class Library {
     return this.#attempt(this.#reader.describe(name, details, { collection, seen, guessed: details.guessed }));
   }
 
+  /** It fails as `exists` if that place is taken. */
+  move({ collection, name, snapshot: seen }: Version, to: Place) {
+    return this.#attempt(this.#reader.move(name, to.name, { collection, seen, toCollection: to.collection }));
+  }
+
   delete({ collection, name, snapshot: seen }: Version) {
     return this.#attempt(this.#reader.delete(name, { collection, seen }));
   }

@@ -45,6 +45,7 @@ pub(crate) fn log_of(words: &str) -> Log {
             is_kept,
             is_text: word.ends_with('*'),
             is_given_up: false,
+            other_name: None,
         }
     };
     Log {

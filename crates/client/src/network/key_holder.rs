@@ -1,5 +1,6 @@
 //! A device's keyring, and each way in which a newer one can come. [`super::keys`] decides when.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -24,8 +25,8 @@ pub struct KeyHolder {
     role: Role,
     state: State,
     pub(super) asking: Mutex<Option<Asking>>,
-    /// The destination that a librarian last said we may write to, and when. The writes of an import share that.
-    pub(super) writable: Mutex<Option<(Option<CollectionId>, Instant)>>,
+    /// The destinations that a librarian has said we may write to, and when it last did. The writes of an import share that.
+    pub(super) writable: Mutex<BTreeMap<Option<CollectionId>, Instant>>,
     /// The version that a librarian last said it has. A later one than ours may have made the first collection.
     pub(super) librarians_roster: AtomicU64,
 }

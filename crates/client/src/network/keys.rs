@@ -27,20 +27,21 @@ impl NetworkHalf {
 
     /// Asks before a write leaves, so that its writer is told no and not left in doubt.
     pub(super) async fn check_may_write(&self, librarian: &Peer, write: &AnyWrite) -> Result<(), Refusal> {
-        let (destination, members) = (write.destination(), self.members());
-        let may_be_refused = match destination {
-            Some(collection) => collection != CollectionId::EVERYBODY,
-            None => {
-                members.roster.keys.collection_count() > 0
-                    || self.keys.librarians_roster.load(Relaxed) > members.roster.version
+        for destination in write.destinations() {
+            let members = self.members();
+            let may_be_refused = match destination {
+                Some(collection) => collection != CollectionId::EVERYBODY,
+                None => {
+                    members.roster.keys.collection_count() > 0
+                        || self.keys.librarians_roster.load(Relaxed) > members.roster.version
+                }
+            };
+            let is_known = self.keys.writable.lock().get(&destination).is_some_and(|at| at.elapsed() < WATCH_PAUSE);
+            if may_be_refused && (write.is_settled() || !is_known) {
+                let reply = librarian.call_within(NODE_PATIENCE, MayWrite { destination, by: None }).await;
+                reply.unwrap_or(Err(Refusal::Unreachable))?;
+                self.keys.writable.lock().insert(destination, Instant::now());
             }
-        };
-        let is_known =
-            self.keys.writable.lock().is_some_and(|(it, at)| it == destination && at.elapsed() < WATCH_PAUSE);
-        if may_be_refused && (write.is_settled() || !is_known) {
-            let reply = librarian.call_within(NODE_PATIENCE, MayWrite { destination, by: None }).await;
-            reply.unwrap_or(Err(Refusal::Unreachable))?;
-            *self.keys.writable.lock() = Some((destination, Instant::now()));
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use lanternfold_client::{Catalog, Cause, Client, Error, Logged, Name};
 use lanternfold_node::settings::{create_folder, write_binary};
 use lanternfold_protocol::catalog::{Action, Change, NameTag};
 use lanternfold_protocol::keyring::{CollectionId, Generation};
-use lanternfold_protocol::trust::encoding::{decode, encode};
+use lanternfold_protocol::trust::encoding::{decode, encode, trailing};
 use lanternfold_protocol::trust::{Digest, EpochCause, Role, Roster, Seen, unix_seconds};
 use serde::{Deserialize, Serialize};
 
@@ -43,12 +43,16 @@ struct Subject {
     name: Name,
     /// What the purges of that name added to the archive's marks, the newest first.
     marks: Vec<NameTag>,
+    /// Whether other documents have had the name. A loss may give it back to one of those, so only a person repeats the purge.
+    #[serde(with = "trailing", skip_serializing_if = "trailing::is_absent")]
+    is_shared: bool,
 }
 
 /// An order that a loss may have undone, and what the log has of its name from then on.
 struct Doubted {
     order: Order,
     marks: Vec<NameTag>,
+    is_shared: bool,
     /// The last snapshot that certainly is from before the purge.
     before: u64,
     first_write: Option<u64>,
@@ -89,7 +93,14 @@ impl<'a> Orders<'a> {
     }
 
     /// Records a purge at this `snapshot`, which has left at least these new `marks`. Call it again when more are known.
-    pub fn keep(&self, name: &Name, mut marks: Vec<NameTag>, snapshot: u64, roster: u64) -> Result<()> {
+    pub fn keep(
+        &self,
+        name: &Name,
+        mut marks: Vec<NameTag>,
+        is_shared: bool,
+        snapshot: u64,
+        roster: u64,
+    ) -> Result<()> {
         let keyring = self.client.keyring();
         let path = self.folder.join(Digest::of(&encode(&NameTag::of(&keyring, name, false))).to_string());
         let earlier = fs::read(&path).ok().and_then(|bytes| self.open(&decode(&bytes).ok()?).ok());
@@ -98,7 +109,7 @@ impl<'a> Orders<'a> {
         marks.truncate(Change::MOST_MARKS);
         // A loss can give up any later generation.
         let sealer = keyring.sealer_at(CollectionId::STAFF, Generation(0))?;
-        let sealed = sealer.seal(PURPOSE, b"", &encode(&Subject { name: name.clone(), marks }));
+        let sealed = sealer.seal(PURPOSE, b"", &encode(&Subject { name: name.clone(), marks, is_shared }));
         create_folder(&self.folder)?;
         write_binary(&path, &Order { snapshot, roster, unix_seconds: unix_seconds(), sealed })
     }
@@ -114,8 +125,8 @@ impl<'a> Orders<'a> {
                 ensure!(order.snapshot <= kept, Failure(Code::NotAuthorised, why.into()));
                 continue;
             }
-            let (Subject { name, marks }, before) = (self.open(&order)?, kept.min(order.snapshot - 1));
-            doubted.insert(name, Doubted { order, marks, before, first_write: None, is_purged: false });
+            let (Subject { name, marks, is_shared }, before) = (self.open(&order)?, kept.min(order.snapshot - 1));
+            doubted.insert(name, Doubted { order, marks, is_shared, before, first_write: None, is_purged: false });
         }
         if doubted.is_empty() {
             return Ok(repeated);
@@ -124,8 +135,11 @@ impl<'a> Orders<'a> {
         let note = |one: Logged| doubted.get_mut(&one.write.name).into_iter().for_each(|it| it.note(&one));
         let (log, archive, _) = self.client.admin().pass_over_log(note).await?;
         let marked = BTreeSet::from_iter(archive.purge_marks());
-        for (name, Doubted { marks, before, first_write, is_purged, .. }) in doubted {
+        for (name, Doubted { marks, is_shared, before, first_write, is_purged, .. }) in doubted {
             if is_purged && marks.iter().all(|mark| marked.contains(mark)) {
+                continue;
+            } else if is_shared {
+                repeated.rewritten.push(name);
                 continue;
             }
             // Pages that were given up may have had a write to the name.
@@ -134,7 +148,7 @@ impl<'a> Orders<'a> {
             let seen = Seen { snapshot, history: self.client.history() };
             match self.client.having_seen_exactly(seen).admin().purge_again(name.clone(), marks).await {
                 Ok(receipt) => {
-                    self.keep(&name, Vec::new(), receipt.snapshot, members.roster.version)?;
+                    self.keep(&name, Vec::new(), false, receipt.snapshot, members.roster.version)?;
                     eprintln!(
                         "The loss undid the purge of {}, which is now repeated.",
                         shown(&name, &self.client.keyring())

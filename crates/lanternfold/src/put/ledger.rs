@@ -188,12 +188,23 @@ impl Ledger {
 
     /// As soon as its receipt has come.
     pub(super) fn note(&mut self, upload: &Upload, sent: &Sent, before: &Listing) {
-        let known = Known { content: Content::Bytes(sent.content), stamp: sent.look.stamp(), awaits_text: false };
         let last_serial = sent.last_serial.max(before.last_serial());
-        let receipt = Receipt { known, snapshot: sent.snapshot, endorsed: self.endorsed, last_serial };
-        self.receipts.insert(key_of(upload.name.as_str()), receipt);
+        self.note_receipt(&upload.name, (sent.content, sent.look.stamp()), sent.snapshot, last_serial);
+    }
+
+    /// The same for any write that gives a name the bytes with this hash, which the file with this stamp has.
+    pub(super) fn note_receipt(
+        &mut self,
+        name: &Name,
+        file: (Digest, Option<Digest>),
+        snapshot: u64,
+        last_serial: u64,
+    ) {
+        let known = Known { content: Content::Bytes(file.0), stamp: file.1, awaits_text: false };
+        let receipt = Receipt { known, snapshot, endorsed: self.endorsed, last_serial };
+        self.receipts.insert(key_of(name.as_str()), receipt);
         // It only saves time.
-        _ = self.journal.add(&Note::Sent(key_of(upload.name.as_str()), receipt));
+        _ = self.journal.add(&Note::Sent(key_of(name.as_str()), receipt));
     }
 
     fn place_receipts(&mut self, listing: &Listing) {

@@ -1,5 +1,6 @@
 //! Sending many files at once, for `put` and `sync`.
 
+use std::borrow::Borrow;
 use std::cell::Cell;
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::StreamExt;
 use lanternfold_client::vetting::Caution;
-use lanternfold_client::{Cause, Client, Error, Listing, Name};
+use lanternfold_client::{Cause, Client, Error, Listing, Name, Receipt};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::bad_input;
 use lanternfold_protocol::timing::CLOSING_LIMIT;
@@ -112,6 +113,31 @@ pub(super) fn send_all<'a>(
         finished.map_err(|error| codes.push(complain(&upload.path, &error))).is_ok()
     });
     Ok(Outcome { stored, codes, barred, overtaken })
+}
+
+/// Makes a provisional `write` for each item, many at once, and returns when those that succeeded have settled. `note` hears
+/// of each outcome as it comes, and can end them all.
+pub fn write_each<T: Copy, R: Borrow<Receipt>>(
+    session: &Session,
+    client: &Client,
+    items: impl Iterator<Item = T>,
+    write: impl AsyncFn(T) -> Result<R, Error>,
+    mut note: impl FnMut(T, Result<R>) -> Result<()>,
+) -> Result<()> {
+    let (prospects, at_once) = (Prospects::default(), window(session)?.writes);
+    let (receipts, to_settle) = watch::channel(Stored::default());
+    let write = async |item| (item, prospects.in_turn(async || prospects.check().map(|()| write(item))?.await).await);
+    let write_all = async {
+        let mut outcomes = futures::stream::iter(items).map(write).buffer_unordered(at_once);
+        while let Some((item, outcome)) = outcomes.next().await {
+            outcome.iter().for_each(|receipt| Stored::note(&receipts, receipt.borrow().snapshot));
+            note(item, outcome.map_err(Into::into))?;
+        }
+        drop(receipts);
+        anyhow::Ok(())
+    };
+    let settle = async { Ok(settle_last(to_settle, async |snapshot| client.settle(snapshot).await).await?) };
+    online(async { tokio::try_join!(biased; write_all, settle).map(drop) })?
 }
 
 pub fn window(session: &Session) -> Result<Window> {

@@ -10,7 +10,6 @@ use std::path::{Component, Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::Result;
-use futures::StreamExt;
 use lanternfold_client::vetting::is_litter;
 use lanternfold_client::{Client, Listed, Listing, Name};
 use lanternfold_node::{bad_input, require};
@@ -18,22 +17,21 @@ use lanternfold_protocol::timing::CHORE_PAUSE;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::encode;
 use serde_json::json;
-use tokio::sync::watch;
 use unicode_normalization::UnicodeNormalization;
 
+pub(super) use self::corrections::FolderPut;
 use self::corrections::LastSync;
 use self::storing::Storing;
 use super::exclusions::{Pattern, is_excluded};
 use super::file::Look;
 use super::folder::{Walk, own_name};
 use super::ledger::{Ledger, key_of};
-use super::outage::{Prospects, Stored, settle_last};
 use super::remarks::Remarks;
-use super::sending::{listing, window};
+use super::sending::{listing, write_each};
 use super::{Put, Upload, complain};
 use crate::browse::print;
 use crate::exit::{self, Code, Failure};
-use crate::session::{Session, online};
+use crate::session::Session;
 use crate::terminal::shown;
 
 /// So many deletions under a prefix are no sign of a wrong folder, however few documents it has.
@@ -47,13 +45,13 @@ pub struct Sync {
     /// Put this before every name, and leave all other names alone. One that ends in a letter or digit gets a / added
     #[arg(long, default_value = "", hide_default_value = true)]
     prefix: String,
-    /// Also delete the documents whose files are gone, unless that is most of them
+    /// Also delete the documents whose files are gone, unless that is most of them, and move those whose files have moved
     #[arg(long)]
     delete: bool,
     /// As --delete, however many they are
     #[arg(long)]
     delete_most: bool,
-    /// Also replace and delete what somebody has changed in the library since the last sync
+    /// Also replace, delete and bring back what somebody has changed in the library since the last sync
     #[arg(long)]
     overwrite: bool,
     /// Neither upload nor delete what matches, such as '*.bak', drafts or '2019/**/*.eml'. It may be repeated
@@ -132,9 +130,21 @@ struct Changes {
     unchanged: usize,
     /// The files that are not stored, since somebody has written their names in the library.
     conflicts: Vec<Name>,
+    /// Likewise, since somebody has deleted or moved their documents.
+    withdrawn: Vec<Name>,
+    /// How many of those that were added and deleted were moved.
+    moved: usize,
     failures: Vec<Code>,
     /// The lengths of the files that a purge kept out.
     barred: HashSet<u64>,
+}
+
+impl Changes {
+    fn note_move(&mut self, old: &Listed, new: &Name) {
+        self.deleted.push(old.to_name());
+        self.added.push(new.clone());
+        self.moved += 1;
+    }
 }
 
 impl Sync {
@@ -158,21 +168,21 @@ impl Sync {
         let (read_at, is_deleting) = (Instant::now(), self.delete || self.delete_most);
         let mut ledger = Ledger::open(session, &client, &before)?;
         let present = Present::new(&put, &uploads, &remarks, &ledger);
-        let (kept, absent): (Vec<_>, Vec<_>) =
+        let (kept, mut absent): (Vec<_>, Vec<_>) =
             before.starting_with(&put.prefix).filter(|it| !it.is_text).partition(|it| present.keeps(it));
         let mut gone = if is_deleting { absent.clone() } else { Vec::new() };
-        self.check_share(&put.prefix, &gone, kept.len(), uploads.is_empty(), &before)?;
         let touched = uploads.iter().map(|it| it.name.as_str()).chain(gone.iter().map(|it| it.name));
         self.check_patterns(session, &put, &before, touched)?;
 
-        let total = uploads.len() + failures.len() + gone.len();
-        let mut last = LastSync::open(session, &client, &put.prefix, &before, self.dry_run)?;
+        let (total, is_empty) = (uploads.len() + failures.len() + gone.len(), uploads.is_empty());
         let mut drives = drives::mounted(&self.folder, &uploads);
         let unchanged = ledger.sift(&client, &mut uploads, &before)?;
+        let moves = moves::find(&client, &ledger, &before, &absent, is_deleting, &mut uploads)?;
+        self.check_share(&put.prefix, &gone, &moves, kept.len(), is_empty, &before)?;
+        let mut last = LastSync::open(session, &client, &put, &before, self.dry_run)?;
         for listed in unchanged.iter().filter_map(|name| before.get(name.as_str())) {
             last.note_bytes(listed.name, listed.serial)?;
         }
-        let moves = moves::find(&client, &ledger, &before, &absent, is_deleting, &mut uploads)?;
         let vanished = absent.iter().filter(|it| !moves.contains_key(it.name)).map(|it| &it.name[put.prefix.len()..]);
         let away = drives::away(&self.folder, &last.drives, vanished);
         let inner =
@@ -180,19 +190,40 @@ impl Sync {
         let unseen = inner.into_iter().filter(|folder| is_excluded(&put.excluded, folder.as_ref()));
         drives.extend(away.keys().copied().chain(unseen).map(key_of).filter(|folder| last.drives.contains(folder)));
         last.set_drives(drives);
+        if failures.is_empty() && away.is_empty() && put.excluded.is_empty() && !is_empty {
+            let listed = before.starting_with(&put.prefix).map(|it| it.name);
+            last.keep_only(listed.chain(uploads.iter().map(|it| it.name.as_str())));
+        }
         last.save()?;
+
+        // What seems gone may be in a folder that could not be read, and a file that is back has only been copied.
+        let rename = |old: &Listed<'_>| {
+            let new = moves.get(old.name).filter(|new| failures.is_empty() && before.get(new.as_str()).is_none())?;
+            let is_free = self.overwrite || !last.was_deleted(new.as_str());
+            (is_free && Lookout::look(&put, old.name).is_none()).then(|| new.clone())
+        };
+        let mut renames = Vec::from_iter(gone.iter().filter_map(|old| Some((*old, rename(old)?))));
+        // Documents of one size share stripes.
+        renames.sort_by_key(|(old, _)| old.bytes);
 
         let mut changes = Changes { unchanged: unchanged.len(), failures, ..Changes::default() };
         let may_overwrite = self.overwrite;
-        let storing =
+        let mut storing =
             Storing { client: &client, ledger: &mut ledger, last: &mut last, changes: &mut changes, may_overwrite };
         let after = if self.dry_run {
             remarks.print();
             storing.pretend(uploads, &before);
             before.clone()
         } else {
-            storing.run(session, uploads, before.clone(), remarks)?
+            let (left, now) = storing.rename(session, &renames, &mut uploads, before.clone())?;
+            gone.retain(|old| !left.contains(old.name));
+            absent.retain(|old| !left.contains(old.name));
+            storing.run(session, uploads, now, remarks)?
         };
+        changes.withdrawn.iter().try_for_each(|name| last.note_bytes(name.as_str(), 0))?;
+        if changes.failures.is_empty() {
+            last.end_the_first();
+        }
         let stored = HashSet::<&Name>::from_iter(changes.added.iter().chain(&changes.replaced));
         for listed in absent.iter().filter(|it| moves.get(it.name).is_some_and(|new| stored.contains(new))) {
             last.note_gone(listed)?;
@@ -208,7 +239,7 @@ impl Sync {
         for moved in gone.extract_if(.., is_stranded) {
             eprintln!("lanternfold: {:?} is not deleted, as it may have moved to a file that was left out", moved.name);
         }
-        let doubts = self.spare(&put.prefix, &mut gone, &changes.conflicts, &last, &away);
+        let doubts = self.spare(&put.prefix, &mut gone, &changes, &last, &away);
 
         let mut codes = std::mem::take(&mut changes.failures);
         // An editor that saves a file, or somebody who moves a folder, may have had it away for a moment.
@@ -225,12 +256,11 @@ impl Sync {
         if !codes.is_empty() && !gone.is_empty() {
             eprintln!("lanternfold: nothing is deleted while any file fails; mend those, or --exclude them");
         } else if self.dry_run {
-            changes.deleted = gone.iter().map(Listed::to_name).collect();
+            changes.deleted.extend(gone.iter().map(Listed::to_name));
         } else {
-            let prospects = Prospects::default();
             for some in gone.chunks(WRITES_A_LISTING) {
-                for listed in delete(session, &client, some, &lookout, &prospects, &mut codes)? {
-                    last.note_gone(&listed)?;
+                for listed in delete(session, &client, some, &lookout, &mut codes)? {
+                    last.note_removed(&listed)?;
                     changes.deleted.push(listed.to_name());
                 }
             }
@@ -287,13 +317,13 @@ impl Sync {
         Ok(())
     }
 
-    /// Takes out of `gone` what lies on a drive that is `away`, and what somebody has corrected. Names those and the `conflicts`,
+    /// Takes out of `gone` what lies on a drive that is `away`, and what somebody has corrected. Names those and the other conflicts,
     /// and returns a code for each.
     fn spare(
         &self,
         prefix: &str,
         gone: &mut Vec<Listed>,
-        conflicts: &[Name],
+        changes: &Changes,
         last: &LastSync,
         away: &BTreeMap<&str, usize>,
     ) -> Vec<Code> {
@@ -309,29 +339,41 @@ impl Sync {
                 |it: &mut Listed| drives::folders_above(&it.name[prefix.len()..]).any(|it| away.contains_key(it));
             codes.extend(gone.extract_if(.., is_away).map(|_| Code::BadInput));
         }
-        let corrected = gone.extract_if(.., |listed| !self.overwrite && last.is_corrected(listed) == Some(true));
-        let corrected = corrected.map(|listed| (listed.name, "its file is gone"));
-        let mut conflicts =
-            Vec::from_iter(conflicts.iter().map(|it| (it.as_str(), "its file differs")).chain(corrected));
+        let corrected = gone.extract_if(.., |listed| !self.overwrite && last.is_corrected(listed));
+        let corrected = corrected.map(|listed| (listed.name, "changed", "is gone"));
+        let differing = changes.conflicts.iter().map(|it| (it.as_str(), "changed", "differs"));
+        let withdrawn = changes.withdrawn.iter().map(|it| (it.as_str(), "deleted or moved", "is still there"));
+        let mut conflicts = Vec::from_iter(differing.chain(withdrawn).chain(corrected));
         conflicts.sort_unstable();
-        for (name, file) in &conflicts {
+        for (name, deed, file) in &conflicts {
             eprintln!(
-                "lanternfold: conflict: {name:?} was changed in the library, and {file}; both are left as they are"
+                "lanternfold: conflict: {name:?} was {deed} in the library, and its file {file}; both are left as they are"
             );
             codes.push(Code::Blocked);
         }
         if !conflicts.is_empty() {
             eprintln!(
-                "To keep the library's version, `get` it into the folder. To let the folder win, `rm` the document, or for all of them add --overwrite."
+                "To keep the library's version, `get` it into the folder, or delete or move the file. To let the folder win, `put` that file or `rm` the document that has none, or for all of them add --overwrite."
             );
         }
         codes
     }
 
     /// Fails if so much of the library is `gone` from the folder that this may be the wrong one.
-    fn check_share(&self, prefix: &str, gone: &[Listed], kept: usize, is_empty: bool, listing: &Listing) -> Result<()> {
-        let is_most_of_all = listing.iter().filter(|it| !it.is_text).take(2 * gone.len()).count() < 2 * gone.len();
-        let is_most = is_most_of_all || gone.len() > kept.max(FEW) || is_empty && !gone.is_empty();
+    fn check_share(
+        &self,
+        prefix: &str,
+        gone: &[Listed],
+        moves: &HashMap<&str, Name>,
+        kept: usize,
+        is_empty: bool,
+        listing: &Listing,
+    ) -> Result<()> {
+        // A file that has moved shows that this is the right one.
+        let lost = gone.iter().filter(|it| !moves.contains_key(it.name)).count();
+        let (all, kept) = (kept + gone.len(), kept + gone.len() - lost);
+        let is_most_of_all = listing.iter().filter(|it| !it.is_text).take(2 * lost).count() < 2 * lost;
+        let is_most = is_most_of_all || lost > kept.max(FEW) || is_empty && lost > 0;
         // `Acme Inc.` may have been meant as a folder, and also begins `Acme Inc. v. Doe/`.
         let is_open_ended = !prefix.is_empty() && !prefix.ends_with(['/', '-', '_', ':']);
         let doubt = if let Some(first) = gone.first().filter(|_| is_open_ended) {
@@ -341,9 +383,7 @@ impl Sync {
             ))
         } else {
             is_most.then(|| format!(
-                "this would delete {} of {} documents, so {} may be the wrong folder, or not mounted. If you mean it, add --delete-most",
-                gone.len(),
-                gone.len() + kept,
+                "this would delete {lost} of {all} documents, so {} may be the wrong folder, or not mounted. If you mean it, add --delete-most",
                 self.folder.display()
             ))
         };
@@ -354,7 +394,7 @@ impl Sync {
         Ok(())
     }
 
-    fn report(&self, Changes { added, replaced, deleted, unchanged, .. }: Changes) -> Result<()> {
+    fn report(&self, Changes { added, replaced, deleted, unchanged, moved, .. }: Changes) -> Result<()> {
         let mut lists = [("added", added), ("replaced", replaced), ("deleted", deleted)];
         let [added, replaced, deleted] = lists.each_ref().map(|(_, names)| names.len());
         if self.json {
@@ -368,6 +408,9 @@ impl Sync {
         )?;
         let tried = if self.dry_run { "Nothing was done. It would be: " } else { "" };
         eprintln!("{tried}{added} added, {replaced} replaced, {deleted} deleted, {unchanged} unchanged.");
+        if moved > 0 {
+            eprintln!("{moved} of those were moved, with their details and their history.");
+        }
         Ok(())
     }
 }
@@ -378,32 +421,19 @@ fn delete<'a>(
     client: &Client,
     gone: &[Listed<'a>],
     lookout: &Lookout,
-    prospects: &Prospects,
     codes: &mut Vec<Code>,
 ) -> Result<Vec<Listed<'a>>> {
-    let (now, at_once, mut deleted) = (listing(client)?, window(session)?.writes, Vec::new());
-    let (client, (receipts, to_settle)) = (client.having_seen(now.snapshot()), watch::channel(Stored::default()));
+    let (now, mut deleted) = (listing(client)?, Vec::new());
+    let client = client.having_seen(now.snapshot());
     let untouched = gone.iter().filter(|&old| now.get(old.name).as_ref() == Some(old) && !lookout.is_back(old.name));
-    let delete = async |text: &'a str| {
-        let name = Name::new(text)?;
-        anyhow::Ok(prospects.in_turn(async || prospects.check().map(|()| client.delete(name.clone()))?.await).await?)
-    };
-    let delete_all = async {
-        let outcomes = futures::stream::iter(untouched).map(async |listed| (listed, delete(listed.name).await));
-        let mut outcomes = outcomes.buffer_unordered(at_once);
-        while let Some((listed, outcome)) = outcomes.next().await {
-            match outcome {
-                Ok(receipt) => {
-                    deleted.push(*listed);
-                    Stored::note(&receipts, receipt.snapshot);
-                }
-                Err(error) => codes.push(complain(listed.name.as_ref(), &error)),
-            }
+    let delete = async |listed: &Listed| client.delete(listed.to_name()).await;
+    write_each(session, &client, untouched, delete, |listed, outcome| {
+        match outcome {
+            Ok(_) => deleted.push(*listed),
+            Err(error) => codes.push(complain(listed.name.as_ref(), &error)),
         }
-        drop(receipts);
-    };
-    let settle = settle_last(to_settle, async |snapshot| client.settle(snapshot).await);
-    online(async { tokio::join!(delete_all, settle).1 })??;
+        Ok(())
+    })?;
     Ok(deleted)
 }
 

@@ -61,3 +61,35 @@ async fn a_large_library_tells_a_free_name_from_a_taken_one() {
         assert_eq!(ask(Method::PUT, "document?name=a&replace=false").body("a").send().await.unwrap().status(), status);
     }
 }
+
+#[tokio::test]
+async fn a_move_is_conditional_overwrites_nothing_unasked_and_takes_a_prefix() {
+    let user = User::with_library(0);
+    let (_room, ask) = open(&user);
+    let mut tags = Vec::new();
+    for name in ["m/a", "m/b", "n/b", "m/a"] {
+        let reply = ask(Method::PUT, &format!("document?name={name}")).body(name).send().await.unwrap();
+        tags.push(reply.headers()["etag"].clone());
+    }
+    let post = |query: &str| ask(Method::POST, &format!("move?{query}"));
+    assert_eq!(post("name=m/a&to=x").header("if-match", &tags[0]).send().await.unwrap().status(), 412);
+    assert_eq!(post("name=m/a&to=m/c").header("if-match", &tags[3]).send().await.unwrap().status(), 200);
+    for (query, status) in [
+        ("name=m/b&to=n/b", 409),
+        ("name=m/&to=n/", 409),
+        ("name=absent&to=x", 404),
+        ("name=absent/&to=x/", 404),
+        ("name=m/&to=x", 400),
+        ("name=m/b&to=x%0A", 400),
+        ("name=m/b&to=x&y", 400),
+        ("name=m/b&to=x&to_collection=A", 403),
+    ] {
+        assert_eq!(post(query).send().await.unwrap().status(), status, "{query}");
+    }
+    for count in [2, 0] {
+        let reply = post("name=m/&to=n/&replace=true").send().await.unwrap().bytes().await.unwrap();
+        assert_eq!(serde_json::from_slice::<Value>(&reply).unwrap()["moved"], count);
+    }
+    assert_eq!(user.run(&["ls"]).lines(), ["n/b", "n/c"]);
+    assert_eq!(user.run(&["get", "n/b"]).bytes(), b"m/b");
+}

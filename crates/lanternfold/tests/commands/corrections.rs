@@ -57,7 +57,7 @@ fn a_correction_is_neither_replaced_nor_deleted_until_somebody_settles_it() {
     }
 
     user.run(&["get", "kept", "-o", "in/kept"]).succeeds();
-    user.run(&["rm", "both"]).succeeds();
+    user.run(&["put", "in/both"]).succeeds();
     assert_eq!(conflicts(&user, &[]), ["new", "retitled"]);
     user.write("in/kept", "kept 4");
     assert_eq!(conflicts(&user, &[]), ["new", "retitled"]);

@@ -14,6 +14,7 @@ mod large_search;
 mod locks;
 mod long;
 mod losses;
+mod moves;
 mod records;
 mod running;
 mod search;

@@ -63,7 +63,8 @@ fn two_devices_that_sync_a_file_that_goes_in_chunks_leave_it_alone() {
     let mut changed = fs::read(user.path("in/exhibit")).unwrap();
     *changed.last_mut().unwrap() ^= 1;
     user.write("in/exhibit", changed);
-    assert_eq!(user.sync(&["--state", "third"]), [0, 1, 0, 0]);
+    user.run(&["sync", "in", "--state", "third"]).fails(4, &["conflict"]);
+    assert_eq!(user.sync(&["--state", "third", "--overwrite"]), [0, 1, 0, 0]);
 }
 
 #[test]

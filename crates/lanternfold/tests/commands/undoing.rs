@@ -350,7 +350,7 @@ fn a_snapshot_that_is_held_is_read_exactly_after_every_kind_of_write_until_a_pur
         user.admin(&["restore", "restored"]).succeeds();
         assert_eq!(read().await.len(), 11);
 
-        user.admin(&["purge", "twice"]).succeeds();
+        user.admin(&["purge", "twice", "--leave-copies"]).succeeds();
         assert!(!read().await.contains(&"twice".into()));
     };
     runtime.block_on(client.admin().holding(then.snapshot(), writes)).unwrap();

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Action, Archive, ArchiveChanges, Keeping, LogEntry, Name, NameTag, Person};
+use lanternfold_protocol::catalog::{
+    Action, Archive, ArchiveChanges, Destination, Keeping, LogEntry, Name, NameTag, Person,
+};
 use lanternfold_protocol::trust::Seen;
 
 use super::Remains;
@@ -94,11 +96,19 @@ impl Deeds {
             Edit::Restore(Some(entry)) => (Some(self.version(plan, name, *entry)?), Action::Restore(Some(*entry))),
             // The document stays what it was, so the archive has nothing to take in.
             Edit::Reseal => return Ok(plan.has(name)),
-            Edit::Purge(_) => (None, Action::Purge),
+            Edit::Restored(entry, put) => {
+                (Some(Self::unless_stranded(plan, put.clone())?), Action::Restore(Some(*entry)))
+            }
+            Edit::PurgePart(portion) if !portion.has_standing => {
+                self.purge_versions(&portion.versions);
+                let (name, existed) = (name.clone(), plan.has(name));
+                self.entries.push(LogEntry { by: by.clone(), name, action: Action::PurgeVersions, existed });
+                return Ok(existed);
+            }
+            Edit::Purge(_) | Edit::PurgePart(_) => (None, Action::Purge),
+            Edit::Move(_) | Edit::RestoreMoved(_) => unreachable!("the draft first seals them for their names"),
         };
-        if new.as_ref().is_some_and(|put| plan.clashes(put)) {
-            return Err(Refusal::Invalid("another name has too similar a hash; change this one".into()));
-        }
+        new.as_ref().map_or(Ok(()), |put| check_hashes(plan, put))?;
         new.as_ref().and_then(Put::long).map_or(Ok(()), |long| plan.wide.check(long))?;
         let old = plan.standing(name);
         // A text changes with its PDF. Deleting or describing what is not there overwrites nothing.
@@ -130,16 +140,77 @@ impl Deeds {
             return Ok(false);
         }
         let entry = self.next_entry();
-        self.entries.push(LogEntry { by: by.clone(), name: name.clone(), action, existed });
-        if action == Action::Purge {
-            let tags = NameTag::purged_with(plan.catalog().keyring(), name);
-            self.displaced.retain(|(_, put)| !tags.contains(&put.tag()));
-            self.purged.extend(tags);
-            self.purges.note(NameTag::of(plan.catalog().keyring(), name, false));
-        } else {
-            self.displaced.extend(old.map(|old| (entry, old)));
+        match edit {
+            Edit::PurgePart(portion) => self.purge_versions(&portion.versions),
+            Edit::Purge(_) => {
+                let tags = NameTag::purged_with(plan.catalog().keyring(), name);
+                self.displaced.retain(|(_, put)| !tags.contains(&put.tag()));
+                self.purged.extend(tags);
+            }
+            _ => self.displaced.extend(old.map(|old| (entry, old))),
         }
+        if action == Action::Purge {
+            self.purges.note(NameTag::of(plan.catalog().keyring(), name, false));
+        }
+        self.entries.push(LogEntry { by: by.clone(), name: name.clone(), action, existed });
         Ok(existed)
+    }
+
+    /// The purge's own entry is among them, so that every node can tell that the commit has one.
+    fn purge_versions(&mut self, entries: &[u64]) {
+        let (first, own) = (self.first_entry, self.next_entry());
+        let earlier = entries.iter().copied().filter(|&entry| entry < first);
+        self.purged.extend(earlier.chain([own]).map(NameTag::of_entry));
+    }
+
+    /// Fails unless the `old` document may be moved, as far as that can be told without reading it.
+    pub fn check_move(
+        &self,
+        plan: &SeatingPlan,
+        old: &Put,
+        to: &Destination,
+        seen: Option<Seen>,
+    ) -> Result<(), Refusal> {
+        if old.is_text() {
+            return Err(Refusal::Invalid("this is the text of a long PDF, and moves with that".into()));
+        }
+        let replaced = plan.standing(&to.name).filter(|_| !old.has(&to.name));
+        if replaced.is_some() && !to.overwrites {
+            return Err(Refusal::Taken);
+        }
+        if let Some(seen) = seen {
+            // A name that is empty has nothing to lose.
+            let mut names = replaced.iter().flat_map(|it| [it.name().clone(), it.owner()]).chain([old.name().clone()]);
+            names.try_for_each(|name| self.written.check(&name, seen))?;
+        }
+        match replaced {
+            Some(_) if self.is_full => Err(Refusal::ArchiveFull),
+            _ if plan.has_no_room_for_the_text(old, &to.name) => Err(Refusal::Invalid(
+                "another document has the name that the PDF's text would get, which is the new one with .txt added"
+                    .into(),
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes the document from a name, and stores it as `new`. The document goes on, so no version is kept of it. Its old row
+    /// stays only for the version of the entry that is its `sharer`.
+    pub fn move_to(
+        &mut self,
+        plan: &mut SeatingPlan,
+        by: &Person,
+        from: &Name,
+        new: Put,
+        sharer: Option<u64>,
+    ) -> Result<(), Refusal> {
+        check_hashes(plan, &new)?;
+        let (to, entry) = (new.name().clone(), self.next_entry());
+        plan.write(from, None, sharer.unwrap_or(entry + 1));
+        self.displaced.extend(plan.standing(&to).filter(|_| self.keeps_versions).map(|old| (entry, old)));
+        let existed = plan.write(&to, Some(new), entry);
+        self.entries.push(LogEntry { by: by.clone(), name: to, action: Action::MovedHere, existed });
+        self.entries.push(LogEntry { by: by.clone(), name: from.clone(), action: Action::MovedAway, existed: true });
+        Ok(())
     }
 
     /// The number that the next write will have in the log.
@@ -175,13 +246,25 @@ impl Deeds {
     }
 
     fn version(&self, plan: &SeatingPlan, name: &Name, entry: u64) -> Result<Put, Refusal> {
+        Self::unless_stranded(plan, Some(self.kept(entry)?).filter(|put| put.name() == name).ok_or(Refusal::Missing)?)
+    }
+
+    /// The version of an entry that [was fetched](Self::has_fetched), under the name that it had.
+    pub fn kept(&self, entry: u64) -> Result<Put, Refusal> {
         let put = self.fetched[&entry].clone()?;
-        if put.name() != name || self.purged.contains(&put.tag()) {
-            return Err(Refusal::Missing);
-        }
+        let is_purged = [put.tag(), NameTag::of_entry(entry)].iter().any(|tag| self.purged.contains(tag));
+        if is_purged { Err(Refusal::Missing) } else { Ok(put) }
+    }
+
+    fn unless_stranded(plan: &SeatingPlan, put: Put) -> Result<Put, Refusal> {
         if plan.would_strand(&put) {
             return Err(Refusal::Invalid("this is the text of a PDF that is gone; restore that first".into()));
         }
         Ok(put)
     }
+}
+
+fn check_hashes(plan: &SeatingPlan, put: &Put) -> Result<(), Refusal> {
+    let why = "another name has too similar a hash; change this one";
+    if plan.clashes(put) { Err(Refusal::Invalid(why.into())) } else { Ok(()) }
 }

@@ -52,9 +52,7 @@ impl Found {
             let LogPage { entries, .. } = item.open(keyring).map_err(|why| Refusal::Unavailable(why.to_string()))?;
             self.has_a_gap |= item.entry != self.last_entry + 1;
             self.last_entry = (item.entry - 1).saturating_add(entries.len() as u64).min(Item::AFTER_A_MOVE);
-            for entry in
-                entries.iter().filter(|it| matches!(it.action, Action::Delete | Action::Restore(None) | Action::Purge))
-            {
+            for entry in entries.iter().filter(|it| it.action.empties()) {
                 let tag = NameTag::of(keyring, &entry.name, false);
                 self.removed.extend(entry.existed.then_some(tag));
                 if entry.action == Action::Purge && (self.has_a_gap || self.removed.contains(&tag)) {

@@ -18,6 +18,8 @@ pub struct Written {
     last: BTreeMap<Name, u64>,
     /// For each name, the snapshots and the entries that took a document from it.
     displacements: BTreeMap<Name, Vec<(u64, u64)>>,
+    /// The names whose last write was a move, each with the name that its document went to.
+    moved: BTreeMap<Name, Name>,
     /// Where the log ends.
     newest: Seen,
     /// No write after this snapshot is missing from those.
@@ -35,6 +37,11 @@ impl Written {
             _ if seen < self.since => Err(self.beyond.clone()),
             _ => Ok(()),
         }
+    }
+
+    /// Whether the last write to both names was a move from the one to the other.
+    pub fn has_moved(&self, from: &Name, to: &Name) -> bool {
+        self.moved.get(from) == Some(to) && self.last.get(from) == self.last.get(to)
     }
 
     /// Fails if a write to `pdf` may have taken its text away after snapshot `seen`. The log has no entry for that. But only
@@ -57,9 +64,10 @@ impl Archivist {
         catalog: &Catalog,
         oldest: Option<u64>,
     ) -> Written {
-        let (last, displacements) = Default::default();
+        let (last, displacements, moved) = Default::default();
         let newest = Seen { snapshot: catalog.snapshot(), history: HistoryId::of(members) };
-        let mut written = Written { last, displacements, newest, since: newest.snapshot, beyond: Refusal::Changed };
+        let mut written =
+            Written { last, displacements, moved, newest, since: newest.snapshot, beyond: Refusal::Changed };
         let Some(oldest) = oldest.filter(|&oldest| oldest < written.since) else { return written };
         let unreadable = || Refusal::Unavailable("part of the log cannot be read; look again, and repeat it".into());
         let mut count = 0;
@@ -80,8 +88,13 @@ impl Archivist {
                     return Written { beyond: unreadable(), ..written };
                 };
                 count += entries.len();
+                for [here, away] in entries.array_windows().filter(|[_, away]| away.action == Action::MovedAway) {
+                    if !written.last.contains_key(&away.name) {
+                        written.moved.insert(away.name.clone(), here.name.clone());
+                    }
+                }
                 for (nth, LogEntry { name, action, existed, .. }) in (0..).zip(entries) {
-                    if existed && action != Action::Describe {
+                    if existed && !matches!(action, Action::Describe | Action::PurgeVersions) {
                         let entry = item.entry.saturating_add(nth);
                         written.displacements.entry(name.clone()).or_default().push((snapshot, entry));
                     }

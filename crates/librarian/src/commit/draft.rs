@@ -3,6 +3,8 @@
 //! The librarian that proposes a commit and the one that countersigns it both run this, and must come to the same bytes. So
 //! it reads no clock and draws nothing, and all that it fetches is named by a hash in the parent.
 
+mod moves;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -12,6 +14,7 @@ use lanternfold_protocol::messages::Choices;
 use lanternfold_protocol::trust::{Digest, Seen};
 use lanternfold_protocol::{Members, Refusal};
 
+use self::moves::Moving;
 use super::Current;
 use super::reuse::Reuse;
 use crate::archiving::{Archivist, Deeds};
@@ -26,6 +29,8 @@ use crate::{checkpoints, text_index, wide};
 const STRIPES_IN_A_COMMIT: usize = 24;
 /// Each may take the reading of a volume.
 const MOST_VERSIONS_COMPARED: usize = 32;
+/// Half of the tags that a manifest may list.
+const MOST_PURGED: usize = 2048;
 
 /// A commit in the making.
 pub(super) struct Draft<'a> {
@@ -42,7 +47,9 @@ pub(super) struct Draft<'a> {
     pub turned_down: Vec<WriteId>,
     /// Those of the applied writes, even if they changed nothing.
     names: BTreeSet<Name>,
-
+    moving: Moving,
+    /// Of the names whose writers have seen [nothing](Seen::NOTHING), those that have earlier versions.
+    used: BTreeSet<NameTag>,
     /// Whether it moves documents out of sparse stripes, erases unused blocks, or closes up a region.
     tidied: bool,
 }
@@ -73,6 +80,11 @@ impl<'a> Draft<'a> {
         let oldest_seen = subjects.iter().filter_map(|subject| Some(subject.seen()?.snapshot)).min();
         let written = archivist.written_since(members, &keyring, catalog, oldest_seen).await;
 
+        let unseen = subjects.iter().filter(|it| it.seen().is_some_and(|seen| seen.snapshot == Seen::NOTHING));
+        let unseen = BTreeSet::from_iter(unseen.flat_map(|it| it.names()).map(|it| NameTag::of(&keyring, it, false)));
+        let kept = catalog.archive().versions().take_while(|_| !unseen.is_empty());
+        let used = kept.map(|kept| kept.tag).filter(|tag| unseen.contains(tag)).collect();
+
         let (mut plan, room_bytes) = (seating.plan(), choices.room_bytes);
         plan.avoid(&choices.avoided);
 
@@ -100,6 +112,8 @@ impl<'a> Draft<'a> {
             applied: Vec::new(),
             turned_down: Vec::new(),
             names: BTreeSet::new(),
+            moving: Moving::default(),
+            used,
             tidied: has_erased,
         }
     }
@@ -108,7 +122,10 @@ impl<'a> Draft<'a> {
     pub async fn scarce(&self, subjects: &[&Subject]) -> Result<Vec<Digest>, Refusal> {
         let (seating, mut reused) = (&self.parent.seating, Vec::new());
         for subject in subjects {
-            let Subject::Document { edit, .. } = subject else { continue };
+            let Subject::Document { name, edit, .. } = subject else { continue };
+            if let Edit::Move(_) = edit {
+                reused.push(Reuse::of_moving(seating, name));
+            }
             reused.push(Reuse::of_storing(seating, self.deeds.put_of(edit)));
             if let Edit::Put(put) = edit {
                 let left = self.plan.rival_of(put).filter(|rival| put.leaves(rival));
@@ -129,7 +146,9 @@ impl<'a> Draft<'a> {
             // To compare a put with what is there reads a stripe, and may write none.
             || self.sources.count() >= 2 * STRIPES_IN_A_COMMIT
             || self.has(id)
-            || matches!(subject, Subject::Document { name, .. } if self.has_a_write_of(name))
+            || self.deeds.purged.len() >= MOST_PURGED
+            || subject.names().into_iter().any(|name| self.has_a_write_of(name))
+            || self.has_moved_enough_for(subject)
             || matches!(subject, Subject::Document { name, edit, .. } if self.plan.is_too_wide_for(name, edit))
             || subject.version_to_restore().is_some_and(|entry| !self.deeds.has_fetched(entry))
     }
@@ -154,6 +173,12 @@ impl<'a> Draft<'a> {
         let Self { members, plan, deeds, sources, .. } = self;
         let seating = &self.parent.seating;
         let outcome = match subject {
+            Subject::Document { by, name, edit: Edit::Move(to), seen } => {
+                self.move_to(choices, id, by, name, to, *seen).await?
+            }
+            Subject::Document { by, name, edit: Edit::RestoreMoved(entry), seen } => {
+                self.restore_moved(id, by, name, *entry, *seen).await
+            }
             Subject::Document { by, name, edit, seen } => {
                 let mut repeat = None;
                 if let Edit::Put(put) = edit
@@ -225,7 +250,7 @@ impl<'a> Draft<'a> {
     fn note_applied(&mut self, id: WriteId, subject: &Subject, existed: bool) {
         self.applied.push((id, existed));
         match subject {
-            Subject::Document { name, .. } => _ = self.names.insert(name.clone()),
+            Subject::Document { .. } => self.names.extend(subject.names().into_iter().cloned()),
             // Servers then spare their older copies.
             Subject::GiveUp { .. } => self.applied.push((id.given_up(), false)),
             Subject::Index(_) => {}
@@ -242,15 +267,21 @@ impl<'a> Draft<'a> {
         seen: Option<Seen>,
     ) -> Result<bool, Refusal> {
         self.check_purges(barred_by, name).await?;
+        let has_seen_nothing = seen.is_some_and(|seen| seen.snapshot == Seen::NOTHING);
+        if has_seen_nothing && (self.plan.has(name) || self.used.contains(&NameTag::of(&self.keyring, name, false))) {
+            return Err(Refusal::Changed);
+        }
+        let seen = seen.filter(|_| !has_seen_nothing);
         let (contents, earlier) = match edit {
             Edit::Purge(earlier) => (self.contents_of(name).await, &earlier[..]),
+            Edit::PurgePart(portion) => (Vec::new(), &portion.marks[..]),
             _ => (Vec::new(), &[][..]),
         };
         // To have stored the purged bytes again is no change that could stand in the way.
         let seen = seen.filter(|_| contents.last().copied().flatten().is_none_or(|mark| !earlier.contains(&mark)));
         if matches!(edit, Edit::Put(put) if put.is_reseal)
             && let Some(old) = self.plan.standing(name).filter(|old| self.deeds.is_short_of_room_for(old))
-            && self.has_its_row_to_itself(old.tag(), name).await
+            && self.sharer_of_its_row(old.tag(), name).await.is_none()
         {
             self.deeds.unshared.insert(name.clone());
         }
@@ -262,22 +293,22 @@ impl<'a> Draft<'a> {
         Ok(existed)
     }
 
-    /// Whether the earlier versions with this tag are known to lie elsewhere than the name's long document.
-    async fn has_its_row_to_itself(&mut self, tag: NameTag, name: &Name) -> bool {
+    /// The entry of the newest version with this tag that may lie in the same row as the name's long document.
+    async fn sharer_of_its_row(&mut self, tag: NameTag, name: &Name) -> Option<u64> {
         let catalog = &self.parent.seating.catalog;
         let (archive, own) = (catalog.archive(), catalog.wide().standing(self.keyring.tag(name)));
         let entries = Vec::from_iter(archive.versions().filter(|kept| kept.tag == tag).map(|kept| kept.entry));
         if entries.len() > MOST_VERSIONS_COMPARED {
-            return false;
+            return entries.last().copied();
         }
-        for entry in entries {
+        for entry in entries.into_iter().rev() {
             let version =
                 self.archivist.fetch(self.members, &self.keyring, archive, [entry].into()).await.remove(&entry);
             if !matches!(version, Some(Ok(put)) if put.long().map(|long| long.lodger) != own) {
-                return false;
+                return Some(entry);
             }
         }
-        true
+        None
     }
 
     /// Fails if a purge has left any of these `marks`. To leave out purged bytes is no failure of the writer's, unless a document

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Lodger, RowId, WideRow};
+use lanternfold_protocol::catalog::{Lodger, Name, RowId, WideRow};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Refusal};
 
@@ -44,6 +44,12 @@ impl Reuse {
     /// For storing or restoring one.
     pub fn of_storing(seating: &Seating, put: Option<&Put>) -> Self {
         Self::of_lodger(seating, put.and_then(Put::long).map(|long| long.lodger))
+    }
+
+    /// For moving the document of this name, which may stay in its row.
+    pub fn of_moving(seating: &Seating, name: &Name) -> Self {
+        let (catalog, is_long) = (&seating.catalog, seating.catalog.get(name).is_some_and(|entry| entry.is_long()));
+        Self::of_lodger(seating, is_long.then(|| catalog.wide().standing(catalog.keyring().tag(name))).flatten())
     }
 
     fn of_lodger(seating: &Seating, lodger: Option<Lodger>) -> Self {

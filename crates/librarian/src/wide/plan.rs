@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Catalog, Lodger, Name, RowId, WideRow};
+use lanternfold_protocol::catalog::{Catalog, Limits, Lodger, Name, RowId, WideRow};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_scheme::Scheme;
 
@@ -49,6 +49,8 @@ pub struct WidePlan<'a> {
     /// The shared rows that documents leave, with the stripes that this takes.
     rewritten: BTreeMap<RowId, usize>,
     lost: BTreeSet<RowId>,
+    /// The documents that keep their own rows under other names, and what those rows then say of them.
+    renamed: BTreeMap<Lodger, Lodger>,
 }
 
 impl Standing {
@@ -59,8 +61,8 @@ impl Standing {
 
 impl<'a> WidePlan<'a> {
     pub fn new(scheme: Scheme, catalog: &'a Catalog) -> Self {
-        let (standings, arrivals, rewritten, lost) = Default::default();
-        Self { scheme, catalog, standings, arrivals, rewritten, lost }
+        let (standings, arrivals, rewritten, lost, renamed) = Default::default();
+        Self { scheme, catalog, standings, arrivals, rewritten, lost, renamed }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -86,9 +88,9 @@ impl<'a> WidePlan<'a> {
             Supply::Enclosed(_) => Ok(()),
             _ if self.has(lodger) => Ok(()),
             Supply::Held => Err(Refusal::Missing),
-            // Two rows with the same pieces would lose them when either went.
+            // Two rows with the same pieces would lose them when either went. The other may have another name by now.
             Supply::Shelved(roots) => {
-                let rows = self.catalog.wide().iter().filter(|(_, row)| has_key(row, lodger.key));
+                let rows = self.catalog.wide().iter().filter(|(_, row)| row.slots() > Limits::ENCLOSED_SLOTS);
                 let arrivals = self.arrivals.values().filter_map(|supply| match supply {
                     Supply::Shelved(roots) => Some(roots),
                     _ => None,
@@ -124,6 +126,15 @@ impl<'a> WidePlan<'a> {
             self.arrivals.insert(lodger, supply);
         }
         self.standings.insert(lodger, Standing::Live);
+    }
+
+    /// Has the row of `old`, which is its own, pass to `new`. No earlier version may lie in it.
+    pub fn rename(&mut self, old: Lodger, new: Lodger) {
+        self.renamed.insert(old, new);
+    }
+
+    pub(super) fn renamed(&self, row: &WideRow) -> Option<Lodger> {
+        self.renamed.get(row.lodgers.first()?).copied()
     }
 
     /// Drops a row without reading it. Those of its documents that were `saved` get new rows.

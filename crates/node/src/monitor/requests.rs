@@ -48,6 +48,7 @@ impl Observer for Requests {
             Refusal::UnknownKey => "unknown_key",
             Refusal::Changed => "changed",
             Refusal::Purged => "purged",
+            Refusal::Taken => "taken",
             Refusal::Unshelved(_) => "unshelved",
             Refusal::NoDestination => "no_destination",
             Refusal::ArchiveFull => "archive_full",

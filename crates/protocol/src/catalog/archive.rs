@@ -93,7 +93,7 @@ pub struct ArchiveChanges {
     pub age_ms: u64,
     /// How many entries it adds to the log, and the hash of the page that holds them.
     pub page: Option<(u32, Digest)>,
-    /// The names whose versions can no longer be restored.
+    /// The names whose versions can no longer be restored, and [single versions](NameTag::of_entry).
     #[serde(deserialize_with = "at_most::<MOST_ITEMS, _, _>")]
     pub purged: Vec<NameTag>,
     /// The volumes that it writes and drops.
@@ -217,10 +217,12 @@ impl Archive {
     }
 
     fn purge(&mut self, tag: NameTag) {
+        let entry = tag.entry();
+        let goes = |version: &KeptVersion| version.tag == tag || Some(version.entry) == entry;
         for volume in &mut self.shelves[Shelf::Versions as usize] {
-            if volume.versions.iter().any(|version| version.tag == tag) {
+            if entry.map_or_else(|| volume.versions.iter().any(goes), |entry| volume.has_version(entry)) {
                 let volume = Arc::make_mut(volume);
-                volume.versions.retain(|version| version.tag != tag);
+                volume.versions.retain(|version| !goes(version));
                 volume.holds_purged = true;
             }
         }
@@ -304,6 +306,15 @@ impl NameTag {
     /// [today's](Keyring::mark_of), it cannot be carried into another library.
     pub fn of_content(keyring: &Keyring, CollectionId(collection): CollectionId, content: Digest) -> Self {
         Self::of(keyring, &Name::reserved(format!("{collection} {content}")).within(CollectionId::STAFF), false)
+    }
+
+    /// What a commit purges the version of one entry by, whatever its name. No hash begins with so many zeros.
+    pub fn of_entry(entry: u64) -> Self {
+        Self(u128::from(entry).to_be_bytes())
+    }
+
+    fn entry(self) -> Option<u64> {
+        u64::try_from(u128::from_be_bytes(self.0)).ok()
     }
 
     /// As [`Self::of`], for a name that has been hashed.

@@ -58,7 +58,7 @@ pub use index::{Found, Index};
 pub use listing::{Listed, Listing};
 pub use manifest::{Approval, Commit, CommitAttempt, Entry, MAX_STRIPES, Manifest, Move, Receipt, WriteId};
 pub use name::{Name, NameError, NameKey};
-pub use packing::{Change, Damaged, Limits, MAX_EXPANSION, Packed, Unfit, Upload};
+pub use packing::{Change, Damaged, Destination, Limits, MAX_EXPANSION, Packed, Portion, Unfit, Upload};
 pub use patch::{Difference, Patch};
 pub use piece::{Label, Piece, Stripe};
 pub use public::{PublicCatalog, SealedCatalog};

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::record::LongKey;
-use crate::catalog::{Class, Details, EarlierDetails, Heading, Shelved, Stub};
+use crate::catalog::{Class, Details, EarlierDetails, Heading, Name, Shelved, Stub};
 use crate::keyring::Generation;
 use crate::messages::Lacking;
 use crate::trust::{Digest, Role};
@@ -57,6 +57,42 @@ pub enum Change {
     /// Repeats a purge that the library has lost, and leaves the [marks](super::Archive::purge_marks) that that one left. If
     /// the name holds the marked bytes, it does so whatever snapshot the write has seen.
     PurgeAgain(#[serde(deserialize_with = "crate::trust::encoding::at_most::<MOST_MARKS, _, _>")] Vec<super::NameTag>),
+    /// Gives the document another name, with its details and its text. It does nothing if there is no such document, and its
+    /// receipt then says that there was one only if this very move is the last that happened to both names.
+    Move(Destination),
+    /// As `Restore`, for a version that was displaced under another of the document's names.
+    RestoreMoved(u64),
+    /// As `PurgeAgain`, for a name that other documents have had too, whose versions must stay.
+    PurgePart(Portion),
+}
+
+/// Where a document is [moved](Change::Move) to.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Destination {
+    /// The new name, within its collection.
+    pub name: Name,
+    /// Whether a document that has that name is replaced. If not, the move is refused as [`Taken`](crate::Refusal::Taken).
+    pub overwrites: bool,
+    /// Whether a folder has chosen the name, and no person. A purge of that name then bars the move.
+    pub is_one_of_many: bool,
+}
+
+/// What a purge erases of one name.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Portion {
+    /// Whether the document that it has now goes.
+    pub has_standing: bool,
+    /// The entries of the log whose versions go.
+    #[serde(deserialize_with = "crate::trust::encoding::at_most::<{ Portion::MOST_VERSIONS }, _, _>")]
+    pub versions: Vec<u64>,
+    /// The [marks](super::Archive::purge_marks) to leave.
+    #[serde(deserialize_with = "crate::trust::encoding::at_most::<MOST_MARKS, _, _>")]
+    pub marks: Vec<super::NameTag>,
+}
+
+impl Portion {
+    /// So many fit one write.
+    pub const MOST_VERSIONS: usize = 256;
 }
 
 const MOST_MARKS: usize = Change::MOST_MARKS;
@@ -71,8 +107,9 @@ impl Change {
     /// Who may make it. Nothing that a writer may do erases the way back.
     pub fn role(&self) -> Role {
         match self {
-            Self::Delete | Self::Put(_) | Self::Describe(_) => Role::Writer,
+            Self::Delete | Self::Put(_) | Self::Describe(_) | Self::Move(_) => Role::Writer,
             Self::Restore(_) | Self::Purge | Self::PurgeAgain(_) | Self::GiveUp(_) | Self::Reseal(..) => Role::Admin,
+            Self::RestoreMoved(_) | Self::PurgePart(_) => Role::Admin,
         }
     }
 }
@@ -300,7 +337,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::catalog::{Name, Opened, RecordSealer};
+    use crate::catalog::{Opened, RecordSealer};
     use crate::keyring::Keyring;
 
     const SLOT: usize = 1000;

@@ -83,9 +83,33 @@ impl RecordSealer {
         let (stub, secret) = packed.stub().zip(packed.key.as_deref()).expect("it is long, and encrypted");
         let plain =
             [&header[..], &stub.stored.to_le_bytes(), &stub.digest.0, &secret.key, &secret.fingerprint].concat();
-        let seat = self.seal_plain(b"", &plain);
-        let lodger = Lodger::new(self.name, stub, &seat).expect("every stub's record has one length");
-        Sealed { seat, length, long: Some((lodger, packed.stored)) }
+        let lodger = self.lodger(stub, &plain);
+        Sealed { seat: lodger.seat(), length, long: Some((lodger, packed.stored)) }
+    }
+
+    fn lodger(&self, stub: Stub, plain: &[u8]) -> Lodger {
+        Lodger::new(self.name, stub, &self.seal_plain(b"", plain)).expect("every stub's record has one length")
+    }
+
+    /// Seals a record that was `opened` under another name. A long document whose `stored` bytes are given gets a key that
+    /// follows from the `salt`. Without them it keeps its key, and so can stay in its row.
+    pub fn moved(&self, limits: Limits, salt: &[u8], opened: &Opened, stored: Option<Vec<u8>>) -> Sealed {
+        let (length, compressed) = (opened.length as u32, opened.compressed);
+        match (opened.long, stored) {
+            (None, _) => Sealed { seat: self.seal_plain(salt, &opened.plain), length, long: None },
+            (Some((old, _)), None) => {
+                let lodger = self.lodger(old.stub, &opened.plain);
+                Sealed { seat: lodger.seat(), length, long: Some((lodger, Bytes::new())) }
+            }
+            (Some((old, secret)), Some(mut stored)) => {
+                stored.truncate(old.stub.stored as usize);
+                add_stream(&secret.key, &mut stored);
+                let plain = Stub::of(limits.slot_bytes, old.stub.slots(), &stored);
+                let key = self.sealer.derive("moved document", &[&self.name.0.0[..], &plain.digest.0, salt].concat());
+                let packed = Packed { length, compressed, stub: Some(plain.into()), ..Packed::verbatim(stored.into()) };
+                self.seal(limits, salt, packed.encrypted_with(limits, key))
+            }
+        }
     }
 
     /// A short document's record under this generation. A long one's stays as it is, since its row has a copy.
@@ -188,7 +212,12 @@ impl Opened {
             Some((_, secret)) => secret.fingerprint.into(),
             None => self.unpack(Vec::new()).ok()?,
         };
-        (self.length > 0).then(|| Digest::of_parts([&(self.length as u64).to_le_bytes()[..], &own]))
+        content(self.length, &own)
+    }
+
+    /// The [same](Self::content) of a short document that has been read.
+    pub fn content_of(document: &[u8]) -> Option<Digest> {
+        content(document.len(), document)
     }
 
     /// The document. For a long one, `ranges` are its verified bytes as they are stored, and perhaps their padding. The time
@@ -205,6 +234,10 @@ impl Opened {
         };
         document.filter(|document| document.len() == self.length).ok_or(Damaged)
     }
+}
+
+fn content(length: usize, own: &[u8]) -> Option<Digest> {
+    (length > 0).then(|| Digest::of_parts([&(length as u64).to_le_bytes()[..], own]))
 }
 
 #[cfg(test)]

@@ -104,6 +104,19 @@ pub enum Action {
     Purge,
     /// Stored a long document again under a new key. That it is the same one may be only the admin's word.
     Reseal,
+    /// Gave the name the document that the next entry took from another. The two are one write.
+    MovedHere,
+    /// Took the document to the name of the entry before. It displaces no version.
+    MovedAway,
+    /// Erased some of the name's earlier versions, and left its document.
+    PurgeVersions,
+}
+
+impl Action {
+    /// Whether the name has no document afterwards.
+    pub fn empties(self) -> bool {
+        matches!(self, Self::Delete | Self::Restore(None) | Self::Purge | Self::MovedAway)
+    }
 }
 
 /// A document as it was when it was replaced or deleted.

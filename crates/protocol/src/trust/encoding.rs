@@ -121,7 +121,8 @@ pub fn at_most<'de, const N: usize, T: Deserialize<'de>, D: Deserializer<'de>>(f
 }
 
 /// Serde for the last field of a signed statement, which takes no bytes at all while it has its default.
-pub(crate) mod trailing {
+#[allow(missing_docs, reason = "they are as serde wants them")]
+pub mod trailing {
     use super::*;
 
     const MARK: u8 = 1;

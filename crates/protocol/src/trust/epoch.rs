@@ -44,6 +44,12 @@ pub struct Seen {
     pub history: HistoryId,
 }
 
+impl Seen {
+    /// In place of a snapshot, for a writer who knows nothing of a name's past. Her put is refused as changed if the name has
+    /// another document, or if an earlier version of one is kept.
+    pub const NOTHING: u64 = u64::MAX - 1;
+}
+
 impl HistoryId {
     /// That of the snapshots which these members uphold.
     pub fn of(members: &Members) -> Self {

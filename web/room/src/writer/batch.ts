@@ -174,7 +174,7 @@ export class Batch {
 
   /** Every change that does away with a document's bytes is held against the version that the person has opened. */
   async #sendUnlessBehind(entry: Entry & Change): Promise<Outcome> {
-    const [opened, isOfBytes] = [this.#opened, Boolean(entry.file) || !entry.details];
+    const [opened, isOfBytes] = [this.#opened, Boolean(entry.file) || !(entry.details || entry.to)];
     const roles = (["former", "over"] as const).filter((role) => isOfBytes && entry[role]);
     const doomed = roles.map((role) => entry[role]!);
     const behind = doomed.find((version) => !version.isToldOf && opened.isBehind(version));
@@ -240,6 +240,11 @@ export class Batch {
   }
 
   #offers(entry: Entry, outcome: Outcome): Offers {
+    const isInTheWay = outcome.is === "failed" && ["exists", "input", "changed"].includes(outcome.error.kind);
+    if (entry.to && (isInTheWay || outcome.is === "taken"))
+      return {
+        "Back to the form": () => this.#questions.move(outcome.is === "taken" ? outcome.by : entry.over!, entry.to),
+      };
     if (outcome.is === "failed") {
       const { kind } = outcome.error;
       if (kind === "unknown-outcome") return { "Send it again": async () => ({}) };

@@ -1,4 +1,4 @@
-/** Finding a document of the chosen collection to correct, replace or delete. */
+/** Finding a document of the chosen collection to correct, replace, move or delete. */
 
 import { titleOf, whereIs } from "../collections.ts";
 import { button, byId, fill, input, make, number, onClick, setText } from "../dom.ts";
@@ -75,7 +75,8 @@ export function startChanging(library: Library, batch: Batch, questions: Questio
       };
       picker.click();
     }
-    const actions = { Correct: correct, Replace: replace, Delete: remove };
+    const move = () => void act(first(), (held) => questions.move(held));
+    const actions = { Correct: correct, Replace: replace, Move: move, Delete: remove };
     const buttons = Object.entries(actions).map(([verb, action]) =>
       Object.assign(button(`${verb}…`, action), { ariaLabel: `${verb} ${hit.name}${whereIs(hit, library)}` }),
     );

@@ -7,6 +7,7 @@ import type { Openings } from "../opening.ts";
 import type { Place, Version } from "../search/index.ts";
 import { askForDetails } from "./correcting.ts";
 import { givenIn } from "./details.ts";
+import { askForPlace } from "./moving.ts";
 import { stemAndEnding } from "./naming.ts";
 import { type Change, changeOf } from "./sending.ts";
 
@@ -30,6 +31,13 @@ export class Questions {
     const namesake = this.#namesake(held);
     const details = await askForDetails(this.#subject(held) + (namesake && `.${namesake}`), held, refused);
     return details && { ...changeOf(held), details };
+  }
+
+  async move(held: Version, tried?: Place): Promise<Change | undefined> {
+    // The library would take it for all that is under that name.
+    if (held.name.endsWith("/")) return void this.onObstacle(this.#subject(held), "Not moved: its name ends in /.");
+    const to = await askForPlace(this.#library, held, tried);
+    return to && { ...changeOf(held), to };
   }
 
   async deletion(held: Version): Promise<Change | undefined> {

@@ -11,7 +11,7 @@ import { otherNames } from "./naming.ts";
 /** As many as the command sends. */
 const HEADING_PAGES = 4;
 
-/** One with neither a file nor details is a deletion. */
+/** One with neither a file, details nor a new place is a deletion. */
 export interface Change extends Place {
   /** What the person was shown at this place. Without it the place must be free. */
   over?: Version;
@@ -24,6 +24,8 @@ export interface Change extends Place {
   isOneOfMany?: boolean;
   details?: Details;
   keepDetails?: boolean;
+  /** Where `over` is to be moved. */
+  to?: Place;
   /** The document of another name that the file takes the place of. It is deleted once the file is acknowledged. */
   former?: Version;
   /** Whether the person wants the file in spite of its defect. */
@@ -50,6 +52,7 @@ export const failed = (error: ReaderError): Outcome => ({ is: "failed", error })
 export async function send(library: Library, viewer: Promise<Viewer>, change: Change): Promise<Outcome> {
   const { over, file, details } = change;
   if (file) return storeOnce(library, await viewer, file, change);
+  if (change.to) return move(library, change, over!, change.to);
   const receipt = await (details ? library.describe(over!, details) : library.delete(over!));
   if (!(receipt instanceof ReaderError))
     return details && !receipt.existed ? { is: "gone", was: over! } : { is: "made", receipt, cautions: [] };
@@ -58,6 +61,12 @@ export async function send(library: Library, viewer: Promise<Viewer>, change: Ch
   if (details && outcome.is === "taken" && !outcome.by.outdated && areSame(outcome.by.details, details))
     return { is: "made", receipt: { snapshot: outcome.by.snapshot, existed: true }, cautions: [], isRepeat: true };
   return outcome;
+}
+
+async function move(library: Library, change: Change, over: Version, to: Place): Promise<Outcome> {
+  const receipt = await library.move(over, to);
+  if (receipt instanceof ReaderError) return explain(library, receipt, change);
+  return receipt.existed ? { is: "made", receipt, cautions: [] } : { is: "gone", was: over };
 }
 
 /** Chromium refuses a file that has changed since it was chosen. Firefox gives whatever has been saved of it so far. */

@@ -12,11 +12,11 @@ const COMPARE = "Open it again, to see what would be lost.";
 
 /** It `wasInDoubt` if an earlier try may have been stored. */
 export function wordsFor(
-  { name, file, details, over }: Omit<Change, "collection">,
+  { name, file, details, over, to }: Omit<Change, "collection">,
   outcome: Outcome,
   wasInDoubt = false,
 ): [Tone, string] {
-  const verb = file ? "stored" : details ? "corrected" : "deleted";
+  const verb = to ? "moved" : file ? "stored" : details ? "corrected" : "deleted";
   const not = `Not ${verb}${wasInDoubt ? " this time, though the earlier try may have been" : ""}`;
   // A file of another kind gets another name than the document that it replaces.
   const subject = (other: Place) => (other.name.normalize() === name.normalize() ? "it" : other.name);
@@ -25,7 +25,7 @@ export function wordsFor(
       const { receipt, cautions, isRepeat } = outcome;
       const [ifThere, ifNot] = file ? ["Replaced", "Added"] : [details ? "Corrected" : "Deleted", "Already gone"];
       const ifRepeat = file ? "Already there, byte for byte" : "Already corrected";
-      const done = isRepeat ? ifRepeat : receipt.existed ? ifThere : ifNot;
+      const done = to ? `Moved to ${to.name}` : isRepeat ? ifRepeat : receipt.existed ? ifThere : ifNot;
       const acknowledged = `${done}. Acknowledged at snapshot ${number(receipt.snapshot)}.`;
       if (cautions.length === 0) return ["good", `✓ ${acknowledged}`];
       return ["warn", `${acknowledged} But ${cautions.map(({ message }) => message).join(". Also, ")}.`];
@@ -44,12 +44,12 @@ export function wordsFor(
       return ["warn", `${changed}, and is now ${holder}.${file ? "" : ` The file itself ${isNew} new.`}`];
     }
     case "gone":
-      return ["warn", `${not}: ${subject(outcome.was)} has been deleted.`];
+      return ["warn", `${not}: ${subject(outcome.was)} has been deleted${to ? " or moved" : ""}.`];
     case "unplaced":
       return ["warn", `${not}: no collection was chosen.`];
     case "failed": {
       const { kind, message } = outcome.error;
-      if (kind === "changed") return ["warn", `${not}: ${message}.`];
+      if (kind === "changed" || kind === "exists") return ["warn", `${not}: ${message}.`];
       if (kind !== "unknown-outcome") return ["bad", `${not}: ${message}`];
       const why = /\((.*)\)/.exec(message)?.[0];
       return ["warn", `${["Not acknowledged: it may or may not have been", verb, why].filter(Boolean).join(" ")}.`];

@@ -1,7 +1,7 @@
-//! Which files have only changed their names, so that their documents' details go with them.
+//! Which files have only changed their names, so that their documents are moved, or else their details go with them.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use lanternfold_client::{Client, EarlierDetails, Error, Listed, Listing, Name, Wanted};
@@ -27,9 +27,13 @@ pub fn find<'a>(
         !upload.is_same && (ledger.knows(listed) || u64::from(listed.bytes) != upload.bytes)
     };
     let replaced = uploads.iter().filter_map(|it| listing.get(it.name.as_str()).filter(|listed| differs(it, listed)));
+    let absent_names = HashSet::<&str>::from_iter(absent.iter().map(|it| it.name));
     let mut sources = HashMap::<u64, Vec<Listed>>::new();
     for listed in absent.iter().copied().chain(replaced) {
-        if ledger.hash_of(&listed).is_some() || typed_details(&listed).is_some() {
+        if is_deleting && absent_names.contains(listed.name)
+            || ledger.hash_of(&listed).is_some()
+            || typed_details(&listed).is_some()
+        {
             sources.entry(listed.bytes.into()).or_default().push(listed);
         }
     }
