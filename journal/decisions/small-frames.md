@@ -18,6 +18,7 @@ Long messages go in parts of 16 KiB, by three priorities ([the format](../../doc
 | Parts have a fixed size | A message is paid for when it begins. Its sender could otherwise make a million frames of it. |
 | Whole frames of any length are still taken | They hold up nobody but their sender. |
 | A commit's steps share one priority | A `Publish` that passed its `Stage` would make a server rebuild pieces that are on their way. |
+| A request that has left in part fails as `Broken` | We first called it `Unreachable`, since it cannot have been served. But callers go on longer after a break, and the case of bug 1441 failed. |
 | No window for each call | A caller would have to answer at once when a node asks, and [could be timed](timing-a-page.md). |
 | The lead is half of TCP's window | A fixed 272 KiB is 17 s on the slowest line. A fixed 32 KiB is eight writes for an answer, and small packets where large ones are cheaper. |
 

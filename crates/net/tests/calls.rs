@@ -479,12 +479,13 @@ async fn a_small_request_passes_a_long_one_and_a_cancelled_or_refused_one_is_bro
 }
 
 #[tokio::test]
-async fn a_request_that_never_left_whole_is_known_not_to_have_been_served() {
-    let (mut stream, peer, first) = stand_in().await;
-    let long = tokio::spawn(async move { peer.call(echo(vec![0; LONG])).await });
+async fn a_request_that_has_left_in_part_is_broken_and_one_behind_it_was_never_asked() {
+    let (mut stream, peer, _first) = stand_in().await;
+    let long = |peer: Arc<Peer>| tokio::spawn(async move { peer.call(echo(vec![0; LONG])).await });
+    let (begun, behind) = (long(peer.clone()), long(peer));
     bytes_until(&mut stream, |header| header.kind == Kind::Part).await;
     drop(stream);
-    assert_eq!((first.await.unwrap(), long.await.unwrap()), (Err(Refusal::Broken), Err(Refusal::Unreachable)));
+    assert_eq!((begun.await.unwrap(), behind.await.unwrap()), (Err(Refusal::Broken), Err(Refusal::Unreachable)));
 }
 
 #[tokio::test]

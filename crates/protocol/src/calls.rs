@@ -60,7 +60,7 @@ struct State {
 
 struct Waiting {
     caller: oneshot::Sender<Result<Bytes, Refusal>>,
-    /// All of the request has left, so the node may have acted on it.
+    /// Some of the request has left. If the connection then ends, the call was broken off, and the node was not unreachable.
     is_sent: bool,
 }
 
@@ -139,8 +139,8 @@ impl Calls {
         if let Some(call) = state.cancelled.pop_front() {
             return Some(Outgoing::Cancel(call));
         }
-        let (part, end) = state.unsent.next_part(most_bytes)?;
-        state.waiting.entry(part.call).and_modify(|waiting| waiting.is_sent = end.is_some());
+        let (part, _) = state.unsent.next_part(most_bytes)?;
+        state.waiting.entry(part.call).and_modify(|waiting| waiting.is_sent = true);
         state.note_moved(part.call, part.bytes.len(), Progress::note_sent);
         Some(if part.is_whole() { Outgoing::Call(part.call, part.bytes) } else { Outgoing::Part(part) })
     }
@@ -182,10 +182,10 @@ impl Calls {
         if state.backlog.take_if(|backlog| call > backlog.last_call).is_some() {
             state.heard_at = state.read_at;
         }
-        if let Some(Waiting { caller, is_sent }) = state.stop_waiting(call) {
+        if let Some(Waiting { caller, .. }) = state.stop_waiting(call) {
             _ = caller.send(outcome);
             // A node refuses a request that it has no room for as soon as that begins.
-            if !is_sent && state.unsent.remove(call) > Some(0) {
+            if state.unsent.remove(call) > Some(0) {
                 state.cancelled.push_back(call);
                 self.queued.notify_one();
             }
@@ -288,8 +288,10 @@ struct CancelOnDrop<'a> {
 impl Drop for CancelOnDrop<'_> {
     fn drop(&mut self) {
         let mut state = self.calls.state.lock();
-        let Some(Waiting { is_sent, .. }) = state.stop_waiting(self.call) else { return };
-        if !is_sent && state.unsent.remove(self.call) == Some(0) {
+        if state.stop_waiting(self.call).is_none() {
+            return;
+        }
+        if state.unsent.remove(self.call) == Some(0) {
             // The silence that this call began can end only if the node is sent something. If nothing else is on its
             // way, that is the needless cancellation.
             if state.silent_since.is_none() || !state.has_nothing_to_send() {
