@@ -25,7 +25,7 @@ No scan thread touches the disk. What chores take while queries wait is added to
 Forty servers shared 2 cores, with 16,000 documents of 64 KiB and 37 reads a second (33 with six down), which was 60% of the capacity. The machine's load was 90 to 250 from other work, and the builds were not for release.
 So each case stands beside the controls of its own run, before and after it. Each is one run of 12 to 20 s. Waits are medians in ms. **A server here has a twentieth of a core,** which overstates every cost and every delay.
 
-| Case | Before: control, and case | First version | As built |
+| Case | Before: control, and case | First version | Second |
 | --- | --- | --- | --- |
 | One credential keeps four reads of 1,024 slots going | 590 and 539; **3,694, 14% refused** | 520 and 456; 548 | 462 and 484; 475 |
 | Six return empty, against six dead | 626 and 494; **85% refused** | 385 and 424; 752 | 464 and 423; 490 |
@@ -35,6 +35,15 @@ Neither new version had a read refused. The first had commits at a weight of 1/4
 
 The price is the rebuild's own speed on servers so weak: each of the six had 28 of its 720 pieces after 20 s, where the earlier program had all and refused its readers. By calculation, a server of eight cores is held by
 its pace for peers, 80 MB/s, and not by its share, which allows 100 to 125.
+
+Two changes came after these runs, and were not measured: commits became prompt, and the weight of long reads went from 1/16 to 1/8. Before the first, an upload waited 1,310 to 1,510 ms with six down, against the earlier program's 1,200.
+
+### Long reads that do not end
+
+**In that setting the long reads were refused for overload,** all 21 of them, each after 19 to 32 s. We had looked only at the plain reads, in runs too short to show it.
+By calculation a sixteenth of such a scan is 2.5 ranges a second. Four readers keep 32 under way, and a range waits 3 s at most. An eighth is still too little there. It should give 25 a second with a tenth of a core, and 2,000 with eight cores.
+
+A share cannot mend this alone, since the reader sets how many wait. It should keep only as many ranges under way as come within a second, and take `Busy` for a range as a reason to slow down. That was not built.
 
 ## Long reads share a pass
 

@@ -39,7 +39,7 @@ impl Work {
             repair: chores(1.0 / 32.0),
             serving: chores(1.0 / 32.0),
             short_ranges: chores(1.0 / 4.0),
-            long_ranges: chores(1.0 / 16.0),
+            long_ranges: chores(1.0 / 8.0),
         }
     }
 }
