@@ -54,14 +54,14 @@ impl From<Vec<Piece>> for Parcel {
 
 /// Returns once a write quorum has the manifest and its pieces on disk. `coded` has those of each stripe
 /// and volume. Unless it `is_committed` already, a server that may be an old copy refuses it. So does one with a newer
-/// roster, which we fetch.
+/// roster, which we fetch. It says by when that quorum had been sent all of it, which a slow disk does not put off.
 pub async fn stage(
     librarian: &Arc<Librarian>,
     members: &Members,
     manifest: &Manifest,
     coded: &[Parcel],
     is_committed: bool,
-) -> Result<(), Refusal> {
+) -> Result<Instant, Refusal> {
     let limit = staging_limit(coded.iter().map(Parcel::bytes).sum::<usize>() / members.servers.len());
     let send = |peer: Arc<Peer>, share: usize| {
         let pieces: Vec<_> = coded.iter().filter_map(|parcel| parcel.pieces.get(share).cloned()).collect();
@@ -85,7 +85,7 @@ pub async fn stage(
             staging.await.inspect_err(|_| keep())
         }
     };
-    to_a_quorum(members, limit, STRAGGLER_LIMIT, send).await
+    deliver(members, limit, STRAGGLER_LIMIT, send).await
 }
 
 /// Patches only ever save us the sending: a server that cannot use them is sent the `whole` pieces after all.
@@ -133,25 +133,42 @@ pub async fn to_a_quorum<F>(
 where
     F: Future<Output = Result<(), Refusal>> + Send + 'static,
 {
+    deliver(members, limit, straggler_limit, send).await.map(drop)
+}
+
+/// The same. It says when the last of the quorum had nothing left to wait for but its disk.
+async fn deliver<F>(
+    members: &Members,
+    limit: Duration,
+    straggler_limit: Duration,
+    send: impl Fn(Arc<Peer>, usize) -> F,
+) -> Result<Instant, Refusal>
+where
+    F: Future<Output = Result<(), Refusal>> + Send + 'static,
+{
     let (servers, needed, progressed) = (&members.servers, members.roster.scheme.write_quorum(), Mutex::new(None));
     let ask = async |share: usize| {
+        let mut at_its_disk = None;
         tokio::select! {
             biased;
-            outcome = tokio::spawn(send(servers[share].clone(), share)) => outcome.unwrap_or(Err(Refusal::Broken)),
-            never = watch_its_disk(&servers[share], &progressed) => match never {},
+            outcome = tokio::spawn(send(servers[share].clone(), share)) => outcome.unwrap_or(Err(Refusal::Broken))?,
+            never = watch_its_disk(&servers[share], &mut at_its_disk, &progressed) => match never {},
         }
+        Ok(at_its_disk.unwrap_or_else(Instant::now))
     };
     let quorum = of_cell_while_they_progress(servers, needed, Some(straggler_limit), || *progressed.lock(), ask);
     let late = |_| Refusal::Unavailable("too few servers stored the commit in time".into());
-    timeout(limit, quorum).await.map_err(late)?.map(drop)
+    let replies = timeout(limit, quorum).await.map_err(late)??;
+    Ok(replies.into_iter().map(|(_, at)| at).max().unwrap_or_else(Instant::now))
 }
 
-/// Notes when a server that is late says that its disk has come a step further.
-async fn watch_its_disk(server: &Peer, progressed: &Mutex<Option<Instant>>) -> Infallible {
+/// Notes `since` when a server that is late says that it waits for its disk, and when that last came a step further.
+async fn watch_its_disk(server: &Peer, since: &mut Option<Instant>, progressed: &Mutex<Option<Instant>>) -> Infallible {
     let mut known = None;
     loop {
         sleep(LARGE_CALL).await;
         let syncs = server.call(GetStatus).await.ok().and_then(|status| status.syncs);
+        *since = syncs.map(|_| since.unwrap_or_else(Instant::now));
         if known.is_some() && syncs > known {
             *progressed.lock() = Some(Instant::now());
         }

@@ -16,10 +16,12 @@ use crate::attacks::holds_once;
 use crate::ending::heal;
 use crate::faults::{MachineFault, inject, restore};
 use crate::late_heads::status;
+use crate::lateness::full_slots;
 use crate::load::Load;
 use crate::machine::Machine;
 use crate::regressions::holds;
 use crate::shape::Shape;
+use crate::wide_rows::put;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -60,6 +62,23 @@ fn an_upload_waits_for_four_syncs_of_a_slow_disk() {
             assert!(waits[13] <= usual[13] + 4 * sync, "{waits:?}, where {usual:?} is usual");
         });
     }
+}
+
+/// The least that a commit may carry is six of these, and thrice as many come while the disk takes one.
+#[test]
+fn large_uploads_do_not_pile_up_behind_a_slow_disk() {
+    holds_once(Shape { librarians: 1, ..full_slots(0) }.followed(), async |load| {
+        one_that_is_needed(load).drive.slow_down_syncs(SECOND);
+        let writer = load.person(Role::Writer).client;
+        let one = async |index: u32| {
+            sleep(SECOND * index / 6).await;
+            let began = Instant::now();
+            put(&writer, &format!("full-{index}"), 1).await;
+            began.elapsed()
+        };
+        let waits = join_all((0..90).map(one)).await;
+        assert!(waits[60..].iter().all(|&wait| wait < 7 * SECOND), "{waits:?}");
+    });
 }
 
 #[test]

@@ -31,7 +31,7 @@ impl Committer {
         let outcome = match pieces.await {
             Ok(pieces) => {
                 let parcels = Vec::from_iter(pieces.into_iter().map(Into::into));
-                delivery::stage(&self.librarian, members, manifest, &parcels, true).await
+                delivery::stage(&self.librarian, members, manifest, &parcels, true).await.map(drop)
             }
             Err(Refusal::Missing | Refusal::Unshelved(_)) => Err(Refusal::Unavailable(format!(
                 "writes are stopped: too few servers hold the pieces of snapshot {}, which was never published; if \
