@@ -82,3 +82,4 @@ since it would have hidden a failure that a slow sync caused. Tests of deadlines
 | More readers in the wiretap, or fewer cores | By a short run, its longest test spends about half of its 352 s in conditions that mostly wait, and the phase holds all 32 cores to use 15. But either would blur its timings, by an amount that only the planted leaks could show |
 
 The long tier's record is an estimate, and that tier has not run whole. By that record it takes 39 minutes on 32 cores, with `predict.py`.
+A sample ran on very busy cores: 49 of its 61 open and slow cases that need no earlier program, 27 of 369 controls, one file in Firefox, and the Debian package with the usual build's program. All passed but the control of bug 1155, which ran out of time.
