@@ -91,6 +91,8 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [moves](decisions/moves.md) | How does a document keep its history under a new name, and how does a purge find all of it? |
 | [unchanged-files](decisions/unchanged-files.md) | How does `sync` know that a file need not be sent? |
 | [an-offices-files](decisions/an-offices-files.md) | Which crates read Word files, mail and scans, and how well? |
+| [slow-disks](decisions/slow-disks.md) | How many syncs does an upload wait for when a slow disk is needed, and how long is that disk waited for? |
+| [slow-servers](decisions/slow-servers.md) | How does an operator learn which servers hold reads up, with no false alarm on a busy machine? |
 | [the-desk](decisions/the-desk.md) | How does an operator join with one command? |
 | [real-providers-and-etcd](decisions/real-providers-and-etcd.md) | Where did our code disagree with real etcd, nginx, sign-in providers and browsers? |
 
