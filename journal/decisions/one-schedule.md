@@ -36,7 +36,16 @@ Neither new version had a read refused. The first had commits at a weight of 1/4
 The price is the rebuild's own speed on servers so weak: each of the six had 28 of its 720 pieces after 20 s, where the earlier program had all and refused its readers. By calculation, a server of eight cores is held by
 its pace for peers, 80 MB/s, and not by its share, which allows 100 to 125.
 
-Two changes came after these runs, and were not measured: commits became prompt, and the weight of long reads went from 1/16 to 1/8. Before the first, an upload waited 1,310 to 1,510 ms with six down, against the earlier program's 1,200.
+Commits then became prompt. With six down an upload had waited 1,310 to 1,510 ms, and now waits 1,160 to 1,190, where the earlier program took 1,200. With that, and with frames in parts, no read was refused either:
+
+| Case | Control | Case |
+| --- | --- | --- |
+| The folder is put | 369 and 481 | 611 |
+| Six return empty, twice in one library | 366; 430 | 554; 509 |
+| The same, while a compiler ran at a better priority on the same cores | 415 and 439 | **2,518** |
+
+So a rebuild costs readers 1.1 to 1.5 times here, and the aim of 1.2 is not surely met. The threads for messages take about 20% of a core more, far beyond what the chores are charged. We suspect the signs of life on connections whose calls wait.
+Last, the weight of long reads went from 1/16 to 1/8. That was not measured.
 
 ### Long reads that do not end
 
