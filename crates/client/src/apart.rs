@@ -6,9 +6,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Head, Manifest, Part, ReadersPart, SealedListing, SnapshotId, TextIndex};
+use lanternfold_protocol::catalog::{Head, Manifest, Part, ReadersPart, Region, SealedListing, SnapshotId, TextIndex};
 use lanternfold_protocol::keyring::Keyring;
-use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::{Network, Refusal};
 use parking_lot::Mutex;
@@ -188,7 +187,8 @@ impl Apart {
     }
 
     fn post(&self, Order { part, head, index, finding, scheme, keyring, secrets, .. }: Order) -> Vec<u8> {
-        let is_held = secrets.span() != Span::Blocks && self.posted_index.lock().replace(head.id) == Some(head.id);
+        let is_of_blocks = secrets.span().region() == Some(Region::Blocks);
+        let is_held = !is_of_blocks && self.posted_index.lock().replace(head.id) == Some(head.id);
         let copy = || index.at(head.id).ok().flatten().expect("an order's index covers its head").to_bytes();
         let index = (!is_held).then(|| copy().into());
         let finding = finding.convert(|replies| match &*replies {

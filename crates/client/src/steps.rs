@@ -5,7 +5,7 @@ use futures::FutureExt;
 use lanternfold_protocol::catalog::{BlockNumber, Head, Listing, Tally, TextIndex};
 use lanternfold_protocol::trust::{Roster, Signed};
 
-use crate::search::SearchRequest;
+use crate::search::{Round, SearchRequest, is_dealt};
 use crate::{About, Blocks, Client, Delivery, Error, TextDelivery, Traffic, Wanted};
 
 /// For a program that takes the client's steps itself. The command does, so that its own work on documents does not show
@@ -43,10 +43,19 @@ impl<'a> Steps<'a> {
 
     /// Fetches up to [`TextIndex::BLOCKS_IN_A_SEARCH`] blocks. Peers see that a search was made, and neither which
     /// blocks nor how many. A number that is out of range gives an empty block. It returns as [`Client::get`] does.
+    /// Where the index [is dealt](is_dealt), so does one whose two hands are needed for blocks before it.
     ///
     /// After [`Error::Superseded`], which depends on no block, get the [new index](Self::text_index) and ask again.
     pub async fn get_blocks(self, index: &TextIndex, numbers: &[BlockNumber]) -> Result<Blocks, Error> {
-        let wanted = Wanted::blocks(index, numbers)?;
+        if numbers.len() > TextIndex::BLOCKS_IN_A_SEARCH {
+            return Err(crate::Mistake::TooManyBlocks.into());
+        }
+        self.get_round(index, Round::usual(index.switched, is_dealt(index, &self.0.keyring())), numbers).await
+    }
+
+    /// The same for any round.
+    pub async fn get_round(self, index: &TextIndex, round: Round, numbers: &[BlockNumber]) -> Result<Blocks, Error> {
+        let wanted = Wanted::round(index, round, numbers)?;
         let mut blocks = self.0.fetch_and_open(vec![wanted], Delivery::open_blocks).await.remove(0)?;
         blocks.truncate(numbers.len());
         Ok(blocks)

@@ -32,22 +32,23 @@ impl Admin<'_> {
         blocks: Vec<Bytes>,
     ) -> Result<Generation, Error> {
         let generation = Generation { id: GenerationId::of_write(snapshot, fresh), blocks: blocks.len() as u32 };
-        self.store_blocks(generation.id, fresh, 0, blocks).await.map(|()| generation)
+        self.store_blocks(generation.id, fresh, 0, blocks, false).await.map(|()| generation)
     }
 
-    /// Stores some of a generation's blocks, from number `from` on.
+    /// Stores some of a generation's blocks, from number `from` on. If they `are_dealt`, only rounds by hands can fetch them.
     pub async fn store_blocks(
         self,
         id: GenerationId,
         fresh: WriteId,
         from: u32,
         blocks: Vec<Bytes>,
+        are_dealt: bool,
     ) -> Result<(), Error> {
         let write = |first: usize| {
             let blocks = blocks[first..].iter().take(WriteIndex::MOST_BLOCKS).cloned().collect();
             self.write_index(
                 fresh.derive(first as u64),
-                IndexChange::Store { generation: id, first: from + first as u32, blocks },
+                IndexChange::Store { generation: id, first: from + first as u32, blocks, are_dealt },
             )
         };
         let writes = futures::stream::iter((0..blocks.len()).step_by(WriteIndex::MOST_BLOCKS)).map(write);

@@ -11,6 +11,7 @@ use lanternfold_client::{Client, Listed, Options, Profile};
 use lanternfold_intake::indexer::{Error, Goal, Indexer, PURGING, Report, Settings};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::{cores, stop_signal};
+use lanternfold_protocol::catalog::Hands;
 use lanternfold_protocol::trust::Role;
 use lanternfold_testbed::generated::Generated;
 
@@ -36,12 +37,17 @@ pub struct Index {
     /// Read every document again and make the index anew, even if it seems up to date
     #[arg(long, conflicts_with = "follow")]
     rebuild: bool,
+    // With fewer, a smaller library's searches send under half as much, but cost its servers no less, and may miss a word.
+    // See journal/decisions/hands.md.
+    /// Deal the index's lists into hands once they fill this many stripes
+    #[arg(long, value_name = "STRIPES", default_value_t = Hands::LEAST_DEALT, help_heading = "For tests")]
+    dealt_from: usize,
 }
 
 impl Index {
     pub fn run(self, session: &Session) -> Result<()> {
         let (profile, state) = (session.profile()?, session.state()?);
-        let mut indexer = indexer(&profile, &state)?;
+        let mut indexer = indexer(&profile, &state)?.dealing_from(self.dealt_from);
         if self.follow {
             start_logging();
             // On a thread of its own, so that a signal need not wait for a build. Stopping halfway does no harm.

@@ -312,9 +312,15 @@ impl<'a> SeatingPlan<'a> {
         !self.seating.has_key(key) && !self.keys.contains_key(&key)
     }
 
-    /// `name` must be [new](Self::is_new).
-    pub fn put_block(&mut self, name: Name, block: Bytes) {
-        self.seat(Occupant::new(self.catalog().keyring(), name, block, 0, false));
+    /// `name` must be [new](Self::is_new). A block has no length but its stored one, so that field tells whether it is dealt.
+    pub fn put_block(&mut self, name: Name, block: Bytes, is_dealt: bool) {
+        self.seat(Occupant::new(self.catalog().keyring(), name, block, is_dealt.into(), false));
+    }
+
+    /// Those that it writes with dealt blocks alone. One that has any other block is covered by every query.
+    pub fn dealt_stripes(&self) -> Vec<u32> {
+        let is_dealt = |(_, occupant): &(_, Occupant)| occupant.bulk().is_block && occupant.entry.length > 0;
+        self.rows.iter().filter(|(_, row)| row.values().all(is_dealt)).map(|(&stripe, _)| stripe as u32).collect()
     }
 }
 

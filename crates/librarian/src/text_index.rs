@@ -21,7 +21,7 @@ const MOST_WAITING: usize = 4;
 
 /// An [`IndexChange`] that has been checked.
 pub enum IndexWrite {
-    Store { generation: GenerationId, first: u32, blocks: Vec<Bytes> },
+    Store { generation: GenerationId, first: u32, blocks: Vec<Bytes>, are_dealt: bool },
     Switch(TextIndex),
 }
 
@@ -29,11 +29,11 @@ impl IndexWrite {
     pub fn new(scheme: &Scheme, change: IndexChange) -> Result<Self, Refusal> {
         let require = |holds: bool, why: &str| if holds { Ok(()) } else { Err(Refusal::Invalid(why.into())) };
         match change {
-            IndexChange::Store { generation, first, blocks } => {
+            IndexChange::Store { generation, first, blocks, are_dealt } => {
                 Span::Blocks.narrowed(scheme)?;
                 require(blocks.iter().all(|block| block.len() <= scheme.block_bytes()), "a block is too long")?;
                 require(first.checked_add(blocks.len() as u32).is_some(), "a block's number is too high")?;
-                Ok(Self::Store { generation, first, blocks })
+                Ok(Self::Store { generation, first, blocks, are_dealt })
             }
             IndexChange::Switch { replaces, header, generations } => {
                 require(header.len() <= TextIndex::MOST_HEADER_BYTES, "the index's header is too long")?;
@@ -46,13 +46,13 @@ impl IndexWrite {
     pub fn add_to(&self, plan: &mut SeatingPlan) -> bool {
         let next_snapshot = plan.catalog().snapshot() + 1;
         match self {
-            Self::Store { generation, first, blocks } => {
+            Self::Store { generation, first, blocks, are_dealt } => {
                 let names: Vec<_> = (0..blocks.len() as u32).map(|at| generation.block(first + at)).collect();
                 let is_open = generation.begun < next_snapshot && !plan.text_index().has_overtaken(*generation);
                 if !is_open || !names.iter().all(|name| plan.is_new(name)) {
                     return false;
                 }
-                names.into_iter().zip(blocks).for_each(|(name, block)| plan.put_block(name, block.clone()));
+                names.into_iter().zip(blocks).for_each(|(name, block)| plan.put_block(name, block.clone(), *are_dealt));
             }
             Self::Switch(new) => {
                 let is_whole = |&Generation { id, blocks }| (0..blocks).all(|number| plan.has(&id.block(number)));

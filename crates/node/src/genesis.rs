@@ -55,7 +55,7 @@ impl Genesis {
         let archive = ArchiveChanges { age_ms, ..ArchiveChanges::default() };
         let documents = catalog.names() as u64;
         let commit = Commit { number: 1, roster, documents, checkpoint, stripe_count, archive, ..Commit::default() };
-        let manifest = Manifest::new(catalog.complete(&Commit::default(), commit));
+        let manifest = Manifest::new(catalog.complete(&Commit::default(), commit, &[]));
         Self {
             head: Head::sign(library, &manifest, root),
             manifest: manifest.bytes().clone(),

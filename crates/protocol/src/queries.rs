@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lanternfold_scheme::{Pads, Query, QueryLengthError, Scheme, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Head, Manifest, Region, SnapshotId};
+use crate::catalog::{Hands, Head, Manifest, Region, SnapshotId};
 use crate::fresh;
 use crate::messages::Ask;
 use crate::ranges::Range;
@@ -25,6 +25,8 @@ pub enum Span {
     Range(Range),
     /// The stripes of the [directory](crate::catalog::Directory), for a bundle of buckets. Answers are no wider than those.
     Directory(LookUp),
+    /// As `Blocks`, and each query of the bundle also covers one of the [`Hands`]. This is which of a round's sets it is.
+    Hands(u8),
 }
 
 /// Whose buckets a look-up fetches. For each document it takes two, the second for the name of its text.
@@ -97,11 +99,11 @@ impl LookUp {
 }
 
 impl Span {
-    /// The region that it covers, if it is one.
+    /// The region of which it covers all, if there is one.
     pub fn region(self) -> Option<Region> {
         match self {
             Self::Documents => Some(Region::Documents),
-            Self::Blocks => Some(Region::Blocks),
+            Self::Blocks | Self::Hands(_) => Some(Region::Blocks),
             Self::Range(_) | Self::Directory(_) => None,
         }
     }
@@ -110,7 +112,7 @@ impl Span {
     pub fn slots(self) -> usize {
         match self {
             Self::Documents | Self::Range(_) => 1,
-            Self::Blocks => Scheme::BLOCKS_IN_AN_ANSWER,
+            Self::Blocks | Self::Hands(_) => Scheme::BLOCKS_IN_AN_ANSWER,
             Self::Directory(look_up) => 2 * look_up.documents(),
         }
     }
@@ -122,14 +124,17 @@ impl Span {
 
     /// Whether its queries wait for a place on a server's scan.
     pub fn is_scanned(self) -> bool {
-        matches!(self, Self::Documents | Self::Blocks)
+        self.region().is_some()
     }
 
     /// The library's scheme, with answers as wide as one of those slots.
     pub fn narrowed(self, scheme: &Scheme) -> Result<Scheme, Refusal> {
         let narrow = match self {
             Self::Documents | Self::Range(_) => Some(*scheme),
-            Self::Blocks => scheme.for_blocks(),
+            Self::Hands(set) if usize::from(set) >= Hands::SETS => {
+                return Err(Refusal::Invalid(format!("a round has {} sets of hands", Hands::SETS)));
+            }
+            Self::Blocks | Self::Hands(_) => scheme.for_blocks(),
             Self::Directory(_) => Some(scheme.for_buckets(1)),
         };
         narrow.ok_or_else(|| Refusal::Invalid("this library's slots are too small for an index".into()))
@@ -180,15 +185,18 @@ impl Span {
             Self::Documents | Self::Range(_) => manifest.size_of(Region::Documents),
             Self::Blocks => manifest.size_of(Region::Blocks),
             Self::Directory(_) => manifest.directory.stripes as usize,
+            Self::Hands(_) => {
+                Hands { dealt: manifest.size_of(Region::Dealt), common: manifest.size_of(Region::Blocks) }.stripes()
+            }
         }
     }
-}
 
-impl From<Region> for Span {
-    fn from(region: Region) -> Self {
+    /// The fewest that cover all of a region between them.
+    pub fn covering(region: Region) -> Vec<Self> {
         match region {
-            Region::Documents => Self::Documents,
-            Region::Blocks => Self::Blocks,
+            Region::Documents => vec![Self::Documents],
+            Region::Blocks => vec![Self::Blocks],
+            Region::Dealt => (0..Hands::SETS as u8 / 2).map(Self::Hands).collect(),
         }
     }
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_field::mul;
-use lanternfold_server::scan::{RegionScan, Resident, Scan, Scannable, Scanner, View};
+use lanternfold_protocol::catalog::Hands;
+use lanternfold_server::scan::{HandScan, RegionScan, Resident, Scan, Scannable, Scanner, View};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
@@ -166,4 +167,54 @@ fn a_view_that_shrinks_and_grows_again_has_lost_the_stripes_between() {
     view.resize(10);
     view.resize(300);
     assert_eq!((view.pieces().count(), old.pieces().count()), (10, 300));
+}
+
+#[tokio::test]
+async fn a_hands_answer_is_the_sum_over_its_own_stripes_while_piles_are_packed_and_change() {
+    for (threads, stripes) in [(0, 100), (0, 30_000), (3, 30_000)] {
+        let (mut rng, scan) = (StdRng::seed_from_u64(threads as u64), HandScan::new(&Scanner::new(threads), 2, 256));
+        let (mut view, mut views) = (View::default(), Vec::new());
+        for size in [stripes, stripes + 13, stripes * 2 / 3] {
+            view.resize(size);
+            for place in 0..size {
+                if view.get(place).is_none() || rng.random_bool(0.03) {
+                    let mut bytes = [0; 2 * 256];
+                    rng.fill_bytes(&mut bytes);
+                    view.set(place, rng.random_bool(0.98).then(|| Arc::new(Piece(Resident::new(&bytes)))));
+                }
+            }
+            views.push(Arc::new(view.clone()));
+            scan.prepare(views.last().unwrap());
+
+            let questions = Vec::from_iter((0..Hands::COUNT).map(|hand| {
+                let view = views[rng.random_range(0..views.len())].clone();
+                let own = Vec::from_iter((0..view.stripes()).filter(|&place| Hands::of_place(place).contains(&hand)));
+                let lanes = Vec::from_iter((0..2).map(|_| Vec::from_iter((0..own.len() + 2).map(|_| rng.random()))));
+                let mut expected = vec![0; 2 * 256];
+                for (nth, piece) in own.iter().enumerate().filter_map(|(nth, &place)| Some((nth, view.get(place)?))) {
+                    let terms =
+                        piece.0.read().into_iter().enumerate().map(|(at, byte)| mul(lanes[at / 256][nth], byte));
+                    expected.iter_mut().zip(terms).for_each(|(sum, term)| *sum ^= term);
+                }
+                (hand, Question { view, coefficients: lanes, expected })
+            }));
+            let check = async |(hand, it): &(usize, Question)| {
+                assert!(scan.answer(&it.view, *hand, it.coefficients.clone()).await == it.expected, "a wrong sum");
+            };
+            join_all(questions.iter().map(check)).await;
+        }
+        while scan.packing().is_under_way {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        assert_eq!(scan.packing().pieces > 90 * Hands::PILES, stripes > 100);
+
+        // Nothing stays of an index that was dropped, even while the server has no whole view to prepare.
+        let piece = Arc::downgrade(view.pieces().next().unwrap());
+        drop((view, views));
+        scan.forget_dropped();
+        while scan.packing().is_under_way {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        assert_eq!((piece.strong_count(), scan.packing().pieces), (0, 0));
+    }
 }

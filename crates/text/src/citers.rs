@@ -104,7 +104,7 @@ impl SearchPlan {
             let Some((citation, page)) = asked else { return is_uncompared };
             let filter = self.shelves[at].filter(page, number);
             let has = |word| pairs::may_hold(filter, citation.with_party(word), number, false);
-            has("") && !self.parties.iter().any(|word| has(word))
+            is_uncompared || has("") && !self.parties.iter().any(|word| has(word))
         }
     }
 

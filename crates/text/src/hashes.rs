@@ -141,3 +141,15 @@ pub fn mix(mut value: u32) -> u32 {
     value = (value ^ value >> 13).wrapping_mul(0xc2b2_ae35);
     value ^ value >> 16
 }
+
+/// A permutation of the numbers below `count`, which parts neighbours as if by chance.
+pub fn shuffle(number: u32, count: u32) -> u32 {
+    let bits = count.ilog2() + 1;
+    // Each step permutes the numbers of so many bits, and so leads back below `count`.
+    let step = |number: u32| {
+        let number = number.wrapping_add(1).wrapping_mul(0x9e37_79b1) & u32::MAX >> (u32::BITS - bits);
+        number ^ number >> bits.div_ceil(2)
+    };
+    let walk = std::iter::successors(Some(number), |&number| Some(step(step(step(number)))));
+    walk.skip(1).find(|&number| number < count).expect("the walk has no end")
+}

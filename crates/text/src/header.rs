@@ -7,8 +7,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::citers::Strangers;
-use crate::hashes::Term;
-use crate::{FORMAT, FORMER_FORMAT};
+use crate::hashes::{Term, shuffle};
+use crate::{FORMAT, FORMAT_IF_DEALT, FORMER_FORMAT};
 
 /// The collection that every reader may search.
 pub const EVERYBODY: u16 = 0;
@@ -61,6 +61,9 @@ pub struct Part {
     pub(crate) salt: u64,
     /// Where the sealed descriptions of all its shelves are.
     pub directory: Directory,
+    /// Whether any of those is [dealt](crate::Layout::dealt_from). The header's format tells it, since only a main part's can be.
+    #[serde(skip)]
+    pub(crate) is_dealt: bool,
 }
 
 /// Where a part's directory is.
@@ -100,6 +103,9 @@ pub struct Shelf {
     /// Whether sums of money have lists of their own.
     #[serde(skip)]
     pub has_sums: bool,
+    /// How many of its pages are [dealt](crate::Layout::dealt_from): all after the records, or none. If any are, it is stored last.
+    #[serde(skip)]
+    pub(crate) dealt: u32,
     /// How many of the collection's documents have words, in this part and those before it.
     pub(crate) with_words: u32,
     /// Likewise, how many lack text.
@@ -179,19 +185,26 @@ impl Header {
     pub fn seal(&self, keys: &dyn Keys) -> Result<Vec<u8>, Unreadable> {
         let read = (self.read < self.snapshot).then(|| encode(&self.read));
         let plain = [Some(encode(self)), self.tally.as_ref().map(encode), read].map(Option::unwrap_or_default).concat();
-        Ok([vec![FORMAT], Sealed::Header.seal(keys, EVERYBODY, &plain)?].concat())
+        let format = if self.is_dealt() { FORMAT_IF_DEALT } else { FORMAT };
+        Ok([vec![format], Sealed::Header.seal(keys, EVERYBODY, &plain)?].concat())
     }
 
     /// Reads what [`Self::seal`] wrote.
     pub fn open(bytes: &[u8], keys: &dyn Keys) -> Result<Self, Unreadable> {
-        let is_known = |(format, _): &(&u8, _)| [FORMAT, FORMER_FORMAT].contains(format);
+        let is_known = |(format, _): &(&u8, _)| [FORMAT, FORMAT_IF_DEALT, FORMER_FORMAT].contains(format);
         let (&format, sealed) = bytes.split_first().filter(is_known).ok_or(Unreadable::Format)?;
         let plain = Sealed::Header.open(keys, EVERYBODY, sealed)?;
         let (header, rest) = take::<Self>(&plain)?;
         let (tally, rest) = take(rest).map_or((None, rest), |(tally, rest)| (Some(tally), rest));
         let read = decode(rest).unwrap_or(header.snapshot);
-        let header = Self { is_former: format != FORMAT, tally, read, ..header };
+        let mut header = Self { is_former: format == FORMER_FORMAT, tally, read, ..header };
+        header.parts.iter_mut().take(1).for_each(|main| main.is_dealt = format == FORMAT_IF_DEALT);
         (1..=Self::MOST_PARTS).contains(&header.parts.len()).then_some(header).ok_or(Unreadable::Format)
+    }
+
+    /// Whether a search must ask for its lists by hands. Every reader can see that.
+    pub fn is_dealt(&self) -> bool {
+        self.parts.iter().any(|part| part.is_dealt)
     }
 
     /// Everybody's shelves and the `chosen` collection's, from each part's directory.
@@ -217,6 +230,7 @@ impl Header {
                     has_prints,
                     parts_at_unseen,
                     has_sums: reading.first() >= Some(&crate::READING_OF_SUMS),
+                    dealt: reading.get(1..).filter(|rest| !rest.is_empty()).map_or(Ok(0), decode)?,
                     ..shelf
                 });
             }
@@ -261,11 +275,27 @@ impl Shelf {
         Some((self.records.iter().position(is_here)? as u32, number as usize))
     }
 
+    pub(crate) fn is_dealt(&self, page: u32) -> bool {
+        page.checked_sub(self.records.len() as u32).is_some_and(|nth| nth < self.dealt)
+    }
+
+    /// The number under which the library has a page's block. Neighbouring numbers share a stripe, and so its two hands.
+    /// So dealt pages are shuffled, or a search could read no more than two of one list.
+    pub(crate) fn stored_as(&self, page: u32) -> u32 {
+        let records = self.records.len() as u32;
+        self.block_of(if self.is_dealt(page) {
+            records.saturating_add(shuffle(page - records, self.dealt))
+        } else {
+            page
+        })
+    }
+
+    /// The number that a page's block is sealed under.
     pub(crate) fn block_of(&self, page: u32) -> u32 {
         self.first_block.saturating_add(if self.packed.is_some() { 0 } else { page })
     }
 
-    /// Takes a page out of [its block](Self::block_of).
+    /// Takes a page out of [its block](Self::stored_as).
     pub(crate) fn open(&self, page: u32, block: &[u8], keys: &dyn Keys) -> Result<Vec<u8>, Unreadable> {
         let place = Sealed::Block { salt: self.salt, block: self.block_of(page) };
         let Some(range) = self.packed.clone() else { return place.open(keys, self.collection, block) };

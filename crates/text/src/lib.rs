@@ -61,6 +61,8 @@ pub const FORMAT: u8 = 8;
 pub const READING: u8 = 10;
 /// The first that gave sums of money their lists.
 const READING_OF_SUMS: u8 = 10;
+/// Takes the place of [`FORMAT`] if some shelf is [dealt](Layout::dealt_from).
+const FORMAT_IF_DEALT: u8 = 9;
 /// An index of this format is still searched, until an indexer has made it anew.
 const FORMER_FORMAT: u8 = 7;
 

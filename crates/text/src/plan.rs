@@ -22,7 +22,7 @@ pub struct Address {
 pub struct SearchPlan {
     /// Those that are searched, part by part.
     pub shelves: Vec<Shelf>,
-    /// No more than were allowed.
+    /// No more than were allowed, and those that matter most first.
     pub blocks: Vec<Address>,
     /// The typed words for which no block was left, apart from common ones such as `the`.
     pub left_out: Vec<String>,
@@ -57,8 +57,8 @@ impl SearchPlan {
         let asked = question.parted_needs.as_ref().filter(|_| parts_at_unseen);
         let asked = asked.or(question.needs_without_sums.as_ref().filter(|_| lacks_sums)).unwrap_or(&question.needs);
         let untold = asked.iter().filter(|need| is_former && need.kind == Kind::FormerPair(None));
-        let doubts_phrase = untold.clone().any(|need| need.compound.is_none());
         // Its digits alone do not show that a document has a sum.
+        let doubts_phrase = untold.clone().any(|need| need.compound.is_none()) || lacks_sums && question.quotes_a_sum;
         let bare_sums = asked.iter().filter(|need| need.label.starts_with(crate::sums::CURRENCIES));
         let in_format = |need: &Need| Some(Need { kind: need.kind.in_format(is_former)?, ..need.clone() });
         let wanted = asked.iter().filter_map(in_format).collect_vec();
@@ -96,12 +96,7 @@ impl SearchPlan {
                     plan.needs.push((need.clone(), pages.iter_mut().map(|it| it.take(1).collect()).collect()));
                     unread.push(pages);
                 }
-                None if matches!(need.kind, Kind::Table(_)) || need.label.is_empty() => {}
-                None if crate::words::is_common(&need.label) || plan.left_out.contains(&need.label) => {}
-                None => {
-                    plan.left_out.push(need.label.clone());
-                    plan.doubted.extend(need.compound);
-                }
+                None => plan.leave_out(need),
             }
         }
         plan.is_partial = plan.needs.len() < wanted.len();
@@ -128,6 +123,44 @@ impl SearchPlan {
             }
         }
         plan
+    }
+
+    fn leave_out(&mut self, Need { kind, label, compound, .. }: &Need) {
+        if !(matches!(kind, Kind::Table(_)) || label.is_empty() || crate::words::is_common(label)) {
+            self.left_out.extend((!self.left_out.contains(label)).then(|| label.clone()));
+            self.doubted.extend(compound);
+        }
+    }
+
+    /// Call it before ranking. A dealt block comes back empty if both of its hands were needed for blocks that matter more.
+    /// A list then ends there, and what lacks its first block is left out. Nothing may be fetched to make up for that.
+    pub fn do_without_missed(&mut self, blocks: &[impl AsRef<[u8]>]) {
+        let each = self.blocks.iter().zip(blocks);
+        let empty = each.filter(|(_, block)| block.as_ref().is_empty()).map(|(address, _)| *address).collect_vec();
+        for (need, mut pages) in std::mem::take(&mut self.needs) {
+            let (asked, mut is_met) = (pages.iter().positions(|pages| !pages.is_empty()).collect_vec(), true);
+            for (shelf, pages) in self.shelves.iter().zip(&mut pages) {
+                let gap = pages.iter().position(|&page| shelf.is_dealt(page) && empty.contains(&shelf.address(page)));
+                pages.truncate(gap.unwrap_or(usize::MAX));
+                is_met &= gap != Some(0);
+            }
+            if is_met {
+                self.needs.push((need, pages));
+                continue;
+            }
+            self.leave_out(&need);
+            self.is_partial = true;
+            // What would have told near misses from matches is lacking, so none is sure.
+            let citation = match need.kind {
+                Kind::Table(_) => Some(Term::citation(&need.label)),
+                Kind::Parties(citation) => Some(citation),
+                _ => None,
+            };
+            self.uncompared.extend(citation.map(Kind::Word).into_iter().cartesian_product(asked));
+            self.misses_citers |= citation.is_some();
+            self.doubts_phrase |=
+                matches!(need.kind, Kind::Pair(_)) && need.compound.is_none() && !need.label.is_empty();
+        }
     }
 
     /// Adds the blocks of all of these shelves' pages, or of none.
@@ -166,6 +199,6 @@ impl SearchPlan {
 
 impl Shelf {
     pub(crate) fn address(&self, page: u32) -> Address {
-        Address { part: self.part, block: self.block_of(page) }
+        Address { part: self.part, block: self.stored_as(page) }
     }
 }

@@ -29,6 +29,8 @@ pub struct Question {
     pub(crate) parted_needs: Option<Vec<Need>>,
     /// Likewise where [sums of money have no lists](crate::Shelf::has_sums).
     pub(crate) needs_without_sums: Option<Vec<Need>>,
+    /// Whether a phrase begins with one, so that no word before it tells it from other numbers.
+    pub(crate) quotes_a_sum: bool,
     pub(crate) not_understood: Vec<String>,
     /// How the rest of too long a text begins, and whether that is within a phrase.
     pub(crate) rest: Option<(String, bool)>,
@@ -140,7 +142,10 @@ impl Question {
         let parted_needs =
             text.contains(words::is_unseen).then(|| read(&text.replace(words::is_unseen, " "), false).needs);
         let needs_without_sums = text.contains(sums::CURRENCIES).then(|| read(text, false).needs);
-        Self { parted_needs, needs_without_sums, not_understood: not_understood.collect(), rest, ..read(text, true) }
+        let mut quoted = text.split(QUOTATION_MARKS).skip(1).step_by(2);
+        let quotes_a_sum = quoted.any(|run| run.trim_start().starts_with(sums::CURRENCIES));
+        let not_understood = not_understood.collect();
+        Self { parted_needs, needs_without_sums, quotes_a_sum, not_understood, rest, ..read(text, true) }
     }
 
     /// The documents that cite the one of this name, by its parties or by any of these citations.
@@ -191,7 +196,8 @@ impl Question {
                 None => needs.push(new),
             }
         }
-        Self { needs, parted_needs: None, needs_without_sums: None, not_understood: Vec::new(), rest: None }
+        let (parted_needs, needs_without_sums, quotes_a_sum, not_understood, rest) = Default::default();
+        Self { needs, parted_needs, needs_without_sums, quotes_a_sum, not_understood, rest }
     }
 }
 

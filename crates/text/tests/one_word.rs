@@ -187,5 +187,6 @@ fn an_index_without_lists_of_sums_gives_their_digits_as_near_misses() {
     };
     assert_eq!(search("$75,000"), [(0, false), (1, false)]);
     assert_eq!(search("$500 people"), [(1, true), (2, false)]);
+    assert_eq!(search("\"$500\""), [(2, false)]);
     assert_eq!(search("75,000"), [(0, true), (1, true)]);
 }

@@ -14,8 +14,14 @@ use serde_json::{Value, json};
 use self::support::{ALL_KEYS, Index, Texts, builder};
 
 const SUPREME: &str = "Supreme Court of the United States";
-const LAYOUT: Layout =
-    Layout { block_bytes: 98, score_bits: 8, bits_per_pair: 24, list_pages: 1, directory_bytes: 1 << 16 };
+const LAYOUT: Layout = Layout {
+    block_bytes: 98,
+    score_bits: 8,
+    bits_per_pair: 24,
+    list_pages: 1,
+    directory_bytes: 1 << 16,
+    dealt_from: usize::MAX,
+};
 const BLOCKS_PER_SEARCH: usize = 16;
 
 /// A library's documents by name, each with its serial, and the last serial.

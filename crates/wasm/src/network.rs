@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use js_sys::{Array, Reflect, Uint8Array};
 use lanternfold_client::apart::Apart;
+use lanternfold_client::search::{Round, is_dealt};
 use lanternfold_client::store::{Shared, Store};
 use lanternfold_client::{
     Class, Client, Details, EarlierDetails, Error, Fields, Given, Heading, Mistake, Options, Receipt,
@@ -194,7 +195,8 @@ impl NetworkHalf {
     pub async fn text_index(&self) -> Outcome<JsValue> {
         let index = self.half.run(self.half.apart.text_index()).await?;
         let switched = if index.exists() { index.switched } else { 0 };
-        let plain = json!({ "switched": switched, "generations": index.generations });
+        let round = Round::usual(switched, is_dealt(&index, &self.client().keyring()));
+        let plain = json!({ "switched": switched, "generations": index.generations, "round": round });
         let searchable = Uint8Array::from(&encode(&(&*index, &*self.client().keyring()))[..]);
         Ok(js_sys::Array::of2(&with_field(&plain, "header", Uint8Array::from(&index.header[..])), &searchable).into())
     }

@@ -137,6 +137,8 @@ pub const RECORDS_ONLY_IF_FOUND: &str = "records-only-if-found";
 pub const RECORDS_WHEN_RANKED: &str = "records-when-ranked";
 /// It keeps the pause, and then takes a millisecond more if it has found anything.
 pub const RECORDS_AFTER_THE_PAUSE: &str = "records-after-the-pause";
+/// A search asks by hands once more if a block that it wanted found no hand.
+pub const MISSED_BLOCKS_AGAIN: &str = "missed-blocks-again";
 /// A reader without a relay gives all of its retrievals one ticket.
 pub const REUSED_TICKET: &str = "reused-ticket";
 /// A long retrieval fetches no ranges for a document that is short or missing.

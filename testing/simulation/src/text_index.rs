@@ -285,7 +285,7 @@ fn no_writer_alters_the_index_and_no_indexer_a_document_or_a_block_in_use() {
         let generation = publish(&indexer, 2, false).await.unwrap().generations[0].id;
         let librarian = |client: &Client| client.members().librarians[0].clone();
         let id = || WriteId(dice::array());
-        let change = IndexChange::Store { generation, first: 0, blocks: vec![vec![0].into()] };
+        let change = IndexChange::Store { generation, first: 0, blocks: vec![vec![0].into()], are_dealt: false };
         let overwrite = || WriteIndex { warrant: Default::default(), id: id(), after: 0, change: change.clone() };
         let delete = |name| Write {
             warrant: Default::default(),

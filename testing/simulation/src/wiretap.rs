@@ -81,7 +81,7 @@ impl Wiretap {
 }
 
 /// A reader whose every query is answered after just so long, and whose other calls after a tenth of a second.
-fn behind_a_steady_line(load: &Load, answer_takes: Duration, is_spoiled: bool) -> (Client, Arc<Wiretap>) {
+pub fn behind_a_steady_line(load: &Load, answer_takes: Duration, is_spoiled: bool) -> (Client, Arc<Wiretap>) {
     let tap = Wiretap::start();
     let notes = tap.clone();
     let options = Options { follow: false, home: 0, ..Options::default() };

@@ -378,12 +378,13 @@ export class Reader {
   /**
    * Fetches up to 16 of its blocks. Peers see that a search was made, and neither which blocks nor how many. A number
    * that is out of range gives an empty block. The promise settles as that of `get` does, and the same rules apply.
+   * In an index of over about a million texts, a block also comes back empty if its two hands are needed for those before it.
    *
    * After the error `superseded`, which depends on no block, call `textIndex` and ask again.
    */
   async getBlocks(index: TextIndex, numbers: BlockNumber[]): Promise<Uint8Array<ArrayBuffer>[]> {
     if (numbers.length > BLOCKS_IN_A_SEARCH) throw new ReaderError("input", "a search fetches at most 16 blocks");
-    const round = { switched: index.switched, blocks: BLOCKS_IN_A_SEARCH };
+    const round = index.round ?? { switched: index.switched, blocks: BLOCKS_IN_A_SEARCH };
     const brought = await this.#fetchRound(index, round, numbers, true);
     if (brought instanceof ReaderError) throw brought;
     return brought;

@@ -56,6 +56,7 @@ export type Retrieved = { snapshot: number } & (
 export interface Round {
   switched: number;
   blocks: number;
+  by_hands?: boolean;
 }
 
 /** Which blocks readers search. Its header is sealed. */
@@ -64,6 +65,8 @@ export interface TextIndex {
   switched: number;
   header: Uint8Array<ArrayBuffer>;
   generations: { id: { begun: number; nonce: number }; blocks: number }[];
+  /** @internal How `getBlocks` fetches. */
+  round?: Round;
 }
 
 /** One block of the index of the text. Those that a reader asks for tell its words. */

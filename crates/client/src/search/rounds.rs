@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use lanternfold_protocol::catalog::{BlockNumber, GenerationId, Listed, Listing, Name, Tally, TextIndex};
+use lanternfold_protocol::catalog::{BlockNumber, GenerationId, Hands, Listed, Listing, Name, Tally, TextIndex};
 use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::runtime::Instant;
@@ -22,7 +22,7 @@ use super::{Near, Page, Record, SearchRequest, TextPage, page_of};
 use crate::{Blocks, Error, Hint, Outage};
 
 /// Without a listing there are more parts, and longer lists (journal/decisions/search-without-a-listing.md).
-const BLOCKS_OF_LISTS: usize = 24;
+const BLOCKS_OF_LISTS: usize = Hands::COUNT;
 /// No honest index comes near it.
 const MOST_DIRECTORY_BLOCKS: usize = 1024;
 
@@ -67,6 +67,9 @@ pub struct Round {
     pub last: Option<GenerationId>,
     /// How many are fetched.
     pub blocks: usize,
+    /// Whether that takes one query for each of the [`Hands`].
+    #[serde(default)]
+    pub by_hands: bool,
 }
 
 /// The directories that a device has fetched. They are sealed, and the same for every reader.
@@ -139,8 +142,9 @@ impl About {
 
 impl Round {
     /// The one round of a search by a device that holds the listing.
-    pub fn usual(switched: u64) -> Self {
-        Self { switched, last: None, blocks: TextIndex::BLOCKS_IN_A_SEARCH }
+    pub fn usual(switched: u64, by_hands: bool) -> Self {
+        let blocks = if by_hands { Hands::COUNT } else { TextIndex::BLOCKS_IN_A_SEARCH };
+        Self { switched, last: None, blocks, by_hands }
     }
 
     /// Whether a snapshot with this index has its blocks.
@@ -195,15 +199,17 @@ impl TextSearch {
             Directory::InBlocks(bytes, _) => *bytes,
         });
         let choosing = CHOOSING.0 * bytes.fold(0, u32::saturating_add).max(CHOOSING.1) / CHOOSING.1;
+        let by_hands = self.wants()? == Wants::Lists && self.header.is_dealt();
         let (blocks, pause) = match self.wants()? {
             Wants::Directories => (self.lacking().count().next_multiple_of(Span::Blocks.slots()), Duration::ZERO),
-            Wants::Lists if self.has_records() => (BLOCKS_OF_LISTS, choosing),
+            Wants::Lists if self.has_records() || by_hands => (BLOCKS_OF_LISTS, choosing),
             Wants::Lists => (TextIndex::BLOCKS_IN_A_SEARCH, choosing),
             // A filter by court goes through the directory again.
             Wants::Records => (RECORDS, self.shortlisting + choosing),
         };
         let last = self.index.generations.get(self.header.parts.len() - 1).filter(|_| self.has_records());
-        Some((Round { switched: self.index.switched, last: last.map(|generation| generation.id), blocks }, pause))
+        let last = last.map(|generation| generation.id);
+        Some((Round { switched: self.index.switched, last, blocks, by_hands }, pause))
     }
 
     fn wants(&self) -> Option<Wants> {
@@ -266,6 +272,7 @@ impl TextSearch {
     }
 
     fn choose_records(&mut self, blocks: &[Vec<u8>]) -> Result<Vec<Address>, Unreadable> {
+        self.plan.iter_mut().for_each(|plan| plan.do_without_missed(blocks));
         let Some(plan) = &self.plan else { return Ok(Vec::new()) };
         let ranking = plan.rank(blocks, &IndexKeys(&self.keyring))?;
         // As many names are located as records fetched, and the cited document is among them.
@@ -338,11 +345,12 @@ impl TextSearch {
     /// After the last round of a search without records, and a [check](Self::check). Ranks those wanted documents of
     /// the `listings` that its blocks name.
     pub fn rank(
-        &self,
+        mut self,
         blocks: &[Vec<u8>],
         listings: &[Arc<Listing>],
         is_wanted: impl Fn(&Listed) -> bool,
     ) -> Result<TextPage, Error> {
+        self.plan.iter_mut().for_each(|plan| plan.do_without_missed(blocks));
         let plan = self.plan.as_ref().ok_or(Unreadable::Format)?;
         let cited = self.cited();
         let is_wanted = |collection, listed: &Listed| {
@@ -386,6 +394,11 @@ pub fn case_of(Listed { name, details, .. }: Listed) -> Case {
         docket: details.docket().map(Into::into),
         citations: details.citations().map(Into::into).collect(),
     }
+}
+
+/// Whether the lists of this index are fetched by [`Hands`].
+pub fn is_dealt(index: &TextIndex, keyring: &Keyring) -> bool {
+    Header::open(&index.header, &IndexKeys(keyring)).is_ok_and(|header| header.is_dealt())
 }
 
 /// That of the snapshot which a large library's index was made from.

@@ -7,13 +7,15 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{BlockNumber, Class, Guide, Index, Location, Name, Part, Ranges, TextIndex};
+use lanternfold_protocol::catalog::{
+    BlockNumber, Class, Guide, Index, Location, Name, Part, Ranges, Region, TextIndex,
+};
 use lanternfold_protocol::queries::{Secrets, Span};
 use lanternfold_protocol::trust::encoding::{Malformed, decode, encode};
 use lanternfold_scheme::{Scheme, Slot};
 
 use super::assembly::{Outcome, assemble};
-use super::opener::{MaskedSum, Opener, PlainFold};
+use super::opener::{MaskedSum, Opener, PlainFold, blocks_in_order};
 use super::query::Wanted;
 use crate::handover::{Finding, Order, PostedOrder, PostedReplies, Purpose, Replies};
 use crate::scope::Scope;
@@ -111,7 +113,7 @@ impl SecretHalf {
         let secrets = Secrets::from_bytes(&secrets)?;
         let index = index.map(|index| Index::parse(&[index]).map(Arc::new)).or(self.index.clone().map(Ok));
         let (index, narrow) = (index.ok_or(Malformed)??, secrets.span().narrowed(&scheme).map_err(|_| Malformed)?);
-        if secrets.span() != Span::Blocks {
+        if secrets.span().region() != Some(Region::Blocks) {
             self.index = Some(index.clone());
         }
         let finding = finding.convert(|fold| decode(&fold).map(|fold| Arc::new(Replies::Fold(fold))))?;
@@ -215,7 +217,7 @@ impl Retrieval {
         let opened: Vec<_> = openers().zip(&self.plain).flat_map(|(opener, plain)| opener.open_plain(plain)).collect();
         let opened = opened.into_iter().collect::<Result<Vec<_>, _>>()?;
         if wish.or_text.is_none() {
-            return Ok(Opened::Blocks(opened.into_iter().map(|slot| slot.bytes.unwrap_or_default()).collect()));
+            return Ok(Opened::Blocks(blocks_in_order(openers(), opened)));
         }
         let (snapshot, is_text) = (opened[0].snapshot, self.are_texts[self.replies[0].0]);
         Ok(match assemble(&self.openers[self.replies[0].0], opened[0].bytes.as_deref(), &ranges, decoded)? {

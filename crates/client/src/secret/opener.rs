@@ -15,7 +15,7 @@ use lanternfold_scheme::{OfWidth, Scheme};
 
 use super::hint::Located;
 use crate::handover::{Answers, Course, Replies};
-use crate::{Error, Mismatch};
+use crate::{Blocks, Error, Mismatch};
 
 /// What it takes to read the answers to one set of queries.
 pub struct Opener {
@@ -29,6 +29,8 @@ pub struct Opener {
     pub collection: CollectionId,
     /// One for a document, and several for blocks, whose answers lie side by side.
     pub locations: Vec<Location>,
+    /// For each of those, which of the retrieval's names it is for. A hand that is idle has a number past theirs.
+    pub asked: Vec<usize>,
     /// One for each share.
     pub masks: Vec<Mask>,
     /// For a set that fetches ranges, from which each one's [own opener](Self::of_range) follows.
@@ -68,7 +70,8 @@ impl Opener {
         let mut location = self.locations[0];
         location.slot = berth.slot_of(&self.scheme, number);
         let masks = masks.of(Span::Range(Range { number: number as u16, ..*first }));
-        Some(Self { locations: vec![location], masks, ranges: None, keyring: self.keyring.clone(), ..*self })
+        let (locations, asked) = (vec![location], self.asked.clone());
+        Some(Self { locations, asked, masks, ranges: None, keyring: self.keyring.clone(), ..*self })
     }
 
     /// Each slot's outcome, from all the sums, of which the spare ones correct any that are wrong.
@@ -187,6 +190,15 @@ impl Opener {
         let bytes = location.open(&self.scheme, lanes).map_err(|_| Error::Verification(Mismatch::Answers))?;
         Ok(Retrieved { snapshot: self.head.number(), bytes, liars: Vec::new(), course: Default::default() })
     }
+}
+
+/// Puts the slots that a round's sets have brought in the order of its names.
+pub fn blocks_in_order<'a>(openers: impl Iterator<Item = &'a Opener>, slots: Vec<Retrieved>) -> Blocks {
+    let mut blocks = vec![Vec::new(); slots.len()];
+    for (&nth, slot) in openers.flat_map(|opener| &opener.asked).zip(slots) {
+        blocks.get_mut(nth).into_iter().zip(slot.bytes).for_each(|(block, bytes)| *block = bytes);
+    }
+    blocks
 }
 
 /// Even a length would tell the document.

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Instant, SystemTime};
 
 use futures::StreamExt;
@@ -32,6 +32,8 @@ pub struct Maker {
     pub cache: Arc<Cache>,
     /// Once a file of the cache has been found missing or damaged, each is checked before a build relies on it.
     pub doubts_cache: AtomicBool,
+    /// A shelf whose lists fill so many stripes is dealt.
+    pub dealt_from: AtomicUsize,
 }
 
 /// What a part is to be made of.
@@ -238,7 +240,11 @@ impl Maker {
     /// Builds a draft, and stores its blocks as a new generation.
     pub async fn store(self: &Arc<Self>, draft: Draft, id: GenerationId) -> Result<Stored, Error> {
         let Draft { order: Order { catalog, mut earlier, .. }, builder, read, .. } = draft;
-        let layout = builder.layout(self.client.members().roster.scheme.block_bytes());
+        let scheme = self.client.members().roster.scheme;
+        let layout = Layout {
+            dealt_from: self.dealt_from.load(Relaxed).saturating_mul(scheme.seats),
+            ..builder.layout(scheme.block_bytes())
+        };
         if layout.block_bytes < Layout::LEAST_BLOCK_BYTES {
             return Err(Error::SmallSlots);
         }
@@ -249,10 +255,15 @@ impl Maker {
         let Built { part, mut blocks, contents } = built.map_err(|error| self.failure(error))?;
 
         let count = blocks.count();
-        for first in (0..count).step_by(BLOCKS_AT_ONCE) {
-            let some = (first..count).take(BLOCKS_AT_ONCE).map(|block| blocks.read(block).map(Into::into));
+        let mut first = 0;
+        while first < count {
+            let are_dealt = blocks.is_dealt(first);
+            let alike = (first..count).take(BLOCKS_AT_ONCE).take_while(|&block| blocks.is_dealt(block) == are_dealt);
+            let end = first + alike.count() as u32;
+            let some = (first..end).map(|block| blocks.read(block).map(Into::into));
             let some = some.collect::<io::Result<_>>().map_err(|error| self.failure(error))?;
-            self.client.admin().store_blocks(id, WriteId::random(), first, some).await?;
+            self.client.admin().store_blocks(id, WriteId::random(), first, some, are_dealt).await?;
+            first = end;
         }
         let tally = catalog.tally();
         let generation = Generation { id, blocks: count };

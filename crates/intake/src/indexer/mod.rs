@@ -18,7 +18,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use lanternfold_client::search::{IndexKeys, tally_of};
 use lanternfold_client::{Catalog, Client, Listed, Name};
-use lanternfold_protocol::catalog::{Generation, GenerationId, TextIndex, WriteId};
+use lanternfold_protocol::catalog::{Generation, GenerationId, Hands, TextIndex, WriteId};
 use lanternfold_protocol::keyring::CollectionId;
 use lanternfold_text::{Contents, Header};
 use tokio::sync::oneshot;
@@ -153,9 +153,21 @@ impl Indexer {
     /// `client` has an indexer's profile or an admin's. No other indexer may use the folder `cache`.
     pub fn new(client: Client, cache: &Path, settings: Settings) -> Result<Self, Error> {
         let cache = Arc::new(Cache::open(cache).map_err(|error| Error::Cache(cache.into(), error))?);
-        let maker = Arc::new(Maker { client, settings, cache, doubts_cache: false.into() });
+        let maker = Arc::new(Maker {
+            client,
+            settings,
+            cache,
+            doubts_cache: false.into(),
+            dealt_from: Hands::LEAST_DEALT.into(),
+        });
         let (catalog, epochs, done, known, changed, changed_since, own, lingering, obeyed) = Default::default();
         Ok(Self { maker, catalog, epochs, done, known, known_read: 0, changed, changed_since, own, lingering, obeyed })
+    }
+
+    /// Has it deal lists into [`Hands`] from so many stripes on, in place of the usual number, whenever it makes a main part.
+    pub fn dealing_from(self, stripes: usize) -> Self {
+        self.maker.dealt_from.store(stripes, std::sync::atomic::Ordering::Relaxed);
+        self
     }
 
     /// Updates the index whenever the library changes, for ever. Failures are logged, and tried again.

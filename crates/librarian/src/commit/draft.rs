@@ -385,7 +385,7 @@ impl<'a> Draft<'a> {
             applied.extend(self.turned_down.iter().map(|id| (id.turned_down(), false)));
         }
         let (checkpoint, earlier_checkpoints) = checkpoints::after(&parent.manifest, choices.naming);
-        let named = plan.to_commit()?;
+        let (named, dealt) = (plan.to_commit()?, plan.dealt_stripes());
         let commit = Commit {
             attempt: choices.attempt,
             roster: members.roster.version,
@@ -399,7 +399,7 @@ impl<'a> Draft<'a> {
             archive: archived.changes,
             ..named
         };
-        let commit = seating.catalog.complete(&parent.manifest, commit);
+        let commit = seating.catalog.complete(&parent.manifest, commit, &dealt);
         let pieces = encoded
             .into_iter()
             .map(|stripe| stripe.pieces)

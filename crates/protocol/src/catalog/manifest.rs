@@ -150,6 +150,7 @@ impl Commit {
             (Some(placing), _) => placing.size(region),
             (None, Region::Documents) => self.stripe_count as usize,
             (None, Region::Blocks) => self.block_stripe_count as usize,
+            (None, Region::Dealt) => 0,
         }
     }
 

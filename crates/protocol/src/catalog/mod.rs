@@ -16,6 +16,7 @@ mod date;
 mod details;
 mod directory;
 mod filling;
+mod hands;
 mod head;
 mod history;
 mod index;
@@ -52,6 +53,7 @@ pub use directory::{
     BucketQueries, CodedDirectory, Directory, DirectoryChanges, Guide, Sizing, Tally, Updates, Whereabouts,
 };
 pub use filling::{Bulk, Filling};
+pub use hands::Hands;
 pub use head::{Head, SnapshotId};
 pub use history::{Ancestry, History, Tile};
 pub use index::{Found, Index};

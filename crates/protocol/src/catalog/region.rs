@@ -8,6 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::Hands;
 use crate::catalog::select::Mask;
 use crate::trust::encoding::at_most;
 
@@ -26,8 +27,10 @@ const MOST_CHANGES: usize = 8192;
 pub enum Region {
     /// Documents of one slot, and the stubs of longer ones.
     Documents,
-    /// The blocks of the index of the text.
+    /// The blocks of the index of the text, apart from those that are dealt.
     Blocks,
+    /// The blocks of a large index's lists, which are dealt into [`Hands`](super::Hands).
+    Dealt,
 }
 
 /// The stripe at each place of each region, at one snapshot.
@@ -50,7 +53,15 @@ pub struct Placing {
 
 impl Region {
     /// In their stored order.
-    pub const ALL: [Self; 2] = [Self::Documents, Self::Blocks];
+    pub const ALL: [Self; 3] = [Self::Documents, Self::Blocks, Self::Dealt];
+
+    /// Shortens a list by region to its stored form, which has the last only if that is in use. So a library in which nothing
+    /// is dealt keeps the bytes, and the hashes, that it had before there was such a region.
+    fn trim<T: Default + PartialEq>(by_region: &mut Vec<T>) {
+        if by_region.get(Self::Dealt as usize) == Some(&T::default()) {
+            by_region.pop();
+        }
+    }
 }
 
 impl Numbering {
@@ -61,6 +72,12 @@ impl Numbering {
         let documents = stripes().map(|(stripe, has_blocks)| (!has_blocks).then_some(stripe));
         let blocks = stripes().filter(|&(_, has_blocks)| has_blocks).map(|(stripe, _)| Some(stripe));
         Self { regions: vec![documents.collect(), blocks.collect()] }
+    }
+
+    /// That of an index whose stripes are those of both regions of blocks, the dealt ones first.
+    pub(super) fn of_hands(Hands { dealt, common }: Hands) -> Self {
+        let (dealt, all) = (dealt as u32, (dealt + common) as u32);
+        Self { regions: [0..all, dealt..all, 0..dealt].map(|stripes| stripes.map(Some).collect()).into() }
     }
 
     /// The stripe at each place of a region. A free place counts as an empty stripe.
@@ -78,7 +95,9 @@ impl Numbering {
 
     /// What changes nothing.
     pub(super) fn unchanged(&self) -> Placing {
-        Placing { sizes: Region::ALL.map(|region| self.of(region).len() as u32).into(), changes: Vec::new() }
+        let mut sizes = Region::ALL.map(|region| self.of(region).len() as u32).into();
+        Region::trim(&mut sizes);
+        Placing { sizes, changes: Vec::new() }
     }
 
     /// Returns what undoes it. The placing may be a thief's, so a change beyond a region's end is passed over.
@@ -95,6 +114,7 @@ impl Numbering {
                 undoing.changes.push((region, place, std::mem::replace(there, stripe)));
             }
         }
+        Region::trim(&mut self.regions);
         undoing.changes.reverse();
         undoing
     }
@@ -122,6 +142,7 @@ impl Numbering {
             placing.changes.extend(changed.map(|(place, stripe)| (region, place, stripe)));
             placing.sizes.push(after.len() as u32);
         }
+        Region::trim(&mut placing.sizes);
         // To free a place can wait, since no document is the harder to find for that.
         placing.changes.sort_by_key(|(.., stripe)| stripe.is_none());
         placing.changes.truncate(MOST_CHANGES);

@@ -147,10 +147,11 @@ impl Catalog {
     }
 
     /// Places the stripes of, and [completes](Directory::complete), a commit that follows this snapshot, which `parent` made.
-    pub fn complete(&self, parent: &Commit, commit: Commit) -> Commit {
+    /// Of the stripes that it writes, these have only blocks that may be `dealt`.
+    pub fn complete(&self, parent: &Commit, commit: Commit, dealt: &[u32]) -> Commit {
         let last = parent.brief.as_ref().map(|brief| brief.outset).unwrap_or_default();
         let outset = if parent.makes_an_outset() { Checkpoint::of_index(&self.public.index).id() } else { last };
-        let commit = Commit { placing: self.public.index.placing_for(&commit), ..commit };
+        let commit = Commit { placing: self.public.index.placing_for(&commit, dealt), ..commit };
         self.directory().complete(commit, self.stripes(), outset).tallied(parent)
     }
 

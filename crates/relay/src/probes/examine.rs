@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::Gathered;
 use lanternfold_protocol::catalog::Region;
 use lanternfold_protocol::messages::{Ask, Sum};
-use lanternfold_protocol::queries::Aimed;
+use lanternfold_protocol::queries::{Aimed, Span};
 use lanternfold_protocol::timing::{CHORE_PAUSE, QUERY_LIFETIME, USUAL_CALL};
 use lanternfold_protocol::trust::Mask;
 use lanternfold_protocol::{Account, Members, Peer, offload};
@@ -41,10 +41,7 @@ impl Relay {
             })
         });
         let Some((case, answers)) = disagreement.await else {
-            if let Some(region) = span.region() {
-                self.probes.failing.lock().remove(&region);
-            }
-            return;
+            return self.probes.failing.lock().retain(|&other| other != span);
         };
         let Ok(_examining) = self.probes.examining.try_lock() else { return };
         match self.examine(&case, &answers, scheme.examination_rounds()).await {
@@ -56,7 +53,7 @@ impl Relay {
         }
     }
 
-    /// A server that has served its time must answer one query of each region rightly. It knows that those are a test, so this
+    /// A server that has served its time must answer rightly for all of each region. It knows that those are a test, so this
     /// keeps out only the damaged. It is never sent an ordinary probe, which it could point out to its friends.
     pub(super) async fn review_exclusions(&self) {
         loop {
@@ -90,8 +87,8 @@ impl Relay {
         let (share, head) = (members.roster.share_of(&server.node.key)?, self.status.lock().head?);
         let manifest = self.manifest(&Account::own(), head.id).await.ok()?;
         let is_in_use = |&region: &Region| region == Region::Documents || manifest.size_of(region) > 0;
-        for region in Region::ALL.into_iter().filter(is_in_use) {
-            let case = Case::new(self.prepare_probe(head, region.into(), self.own_keys()).await.ok()?);
+        for span in Region::ALL.into_iter().filter(is_in_use).flat_map(Span::covering) {
+            let case = Case::new(self.prepare_probe(head, span, self.own_keys()).await.ok()?);
             let answer = case.ask(vec![(share, server)], self.own_keys(), 0).await.pop()?;
             if !self.examine(&case, &[answer], 1).await?.is_empty() {
                 return Some(false);
@@ -116,7 +113,10 @@ impl Relay {
         let verdict = scheme.wrong_answers(answers, &rounds);
         // With so many answers, as many liars as the library allows for would have been found.
         if verdict.is_none() && rounds.iter().all(|round| round.len() >= scheme.seats + 2 * scheme.colluders) {
-            self.probes.failing.lock().insert(case.probe.queries.span.region().unwrap_or(Region::Documents));
+            let span = Some(case.probe.queries.span).filter(|span| span.is_scanned()).unwrap_or(Span::Documents);
+            let mut failing = self.probes.failing.lock();
+            failing.retain(|&other| other != span);
+            failing.push(span);
         }
         verdict
     }

@@ -16,7 +16,6 @@ mod examine;
 mod exclusions;
 mod pace;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -25,10 +24,10 @@ use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt};
 use lanternfold_net::gather::Gathered;
 use lanternfold_net::queue::Claim;
-use lanternfold_protocol::catalog::{Head, Region};
+use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Ask, GetStatus, PinRound};
 use lanternfold_protocol::queries::{Aimed, Axes, Span, digest_of_aim, seal};
-use lanternfold_protocol::timing::{QUERY_LIFETIME, QUICK_CALL, WATCH_PAUSE};
+use lanternfold_protocol::timing::{CHORE_PAUSE, QUERY_LIFETIME, QUICK_CALL, WATCH_PAUSE};
 use lanternfold_protocol::trust::{Mask, PublicKey, SealingKey};
 use lanternfold_protocol::{Account, AccountId, Members, Peer, Refusal, offload};
 use lanternfold_scheme::Query;
@@ -47,9 +46,9 @@ pub(crate) struct Probes {
     is_readers_turn: AtomicBool,
     /// Held during an examination, so that a library in which everyone answers wrongly is not flooded with them.
     examining: tokio::sync::Mutex<()>,
-    /// The regions in which an examination has met more wrong answers than it could place, and no probe has passed since.
-    /// What lies in none counts with the documents.
-    failing: Mutex<BTreeSet<Region>>,
+    /// The spans in which an examination has met more wrong answers than it could place, and no probe has passed since.
+    /// What lies in no region counts with the documents.
+    failing: Mutex<Vec<Span>>,
 }
 
 /// One for each share.
@@ -88,7 +87,7 @@ impl Relay {
     /// Sends lone probes, lets servers back in that have served their time, and listens to other relays, for ever.
     pub(crate) async fn probe_servers(&self) {
         if !self.is_personal {
-            tokio::join!(biased; self.send_lone_probes(), self.review_exclusions(), self.take_hints());
+            tokio::join!(biased; self.send_lone_probes(), self.review_exclusions(), self.review_failing(), self.take_hints());
         }
     }
 
@@ -206,6 +205,20 @@ impl Relay {
         let gathered = self.gather(&probe.members, &probe.queries, claim).await?;
         self.check_probe(probe, gathered).await;
         Ok(())
+    }
+
+    /// Other probes cover blocks only after searches, so without these a relay might say for ever that they are wrong.
+    async fn review_failing(&self) {
+        loop {
+            sleep(CHORE_PAUSE).await;
+            let (failing, head) = (self.probes.failing.lock().clone(), self.status.lock().head);
+            for span in failing.into_iter().filter(|&span| span != Span::Documents) {
+                let Some(head) = head else { break };
+                if let Ok(probe) = self.prepare_probe(head, span, self.own_keys()).await {
+                    _ = self.send_probe(probe, claim(AccountId::default(), QUERY_LIFETIME)).await;
+                }
+            }
+        }
     }
 
     /// Another relay's word convicts nobody. It only makes this one probe more.

@@ -27,7 +27,7 @@ impl RegionView {
         Region::ALL.map(|region| {
             let pieces = numbering.of(region).iter().map(|&stripe| stripes.get(stripe? as usize));
             let before = before.map(|before| before[region as usize].view.clone()).unwrap_or_default();
-            Self { view: changed_to(before, pieces), lacking: None }
+            Self { view: before.changed_to(pieces), lacking: None }
         })
     }
 
@@ -56,25 +56,9 @@ impl Inventory {
             let views = snapshot.regions.iter_mut().map(|region| &mut region.view).chain([&mut snapshot.view]);
             for (view, before) in views.zip(&mut renewed) {
                 let pieces = (0..view.stripes()).map(|at| Some(&self.local_pieces[&view.get(at)?.root]));
-                *before = changed_to(before.clone(), pieces);
+                *before = before.clone().changed_to(pieces);
                 *view = before.clone();
             }
         }
     }
-}
-
-/// A view of these pieces, which shares with `view` all that has not changed. If nothing has, it is that very one.
-fn changed_to<'a>(
-    mut view: Arc<View<LocalPiece>>,
-    pieces: impl ExactSizeIterator<Item = Option<&'a Arc<LocalPiece>>>,
-) -> Arc<View<LocalPiece>> {
-    if view.stripes() != pieces.len() {
-        Arc::make_mut(&mut view).resize(pieces.len());
-    }
-    for (place, piece) in pieces.enumerate() {
-        if view.get(place).map(Arc::as_ptr) != piece.map(Arc::as_ptr) {
-            Arc::make_mut(&mut view).set(place, piece.cloned());
-        }
-    }
-    view
 }

@@ -16,25 +16,31 @@ use crate::scan::terms::{Factors, Terms};
 use crate::scan::{Circle, Pass, Scan, Scannable, Scanner, Totals, View};
 
 /// Regions of pieces are equals on a scanner.
-const WEIGHT: f64 = 1.0;
+pub(super) const WEIGHT: f64 = 1.0;
 
 /// Answers queries over the views of one region, and packs the one that was last [prepared](Scan::prepare).
 pub struct RegionScan<P> {
     scanner: Scanner,
     circle: Circle<Pieces<P>>,
+}
+
+/// Pieces that are packed together.
+pub(super) struct Pieces<P> {
+    shape: Shape,
+    pub packer: Arc<Packer<P>>,
     /// Those of the queries that are on the scan.
     terms: Mutex<Vec<Weak<Terms<P>>>>,
 }
 
-struct Pieces<P> {
-    shape: Shape,
-    packer: Arc<Packer<P>>,
+/// What one query takes of them.
+pub(super) struct Share<P> {
+    terms: Arc<Terms<P>>,
+    by_lane: Vec<Factors>,
 }
 
 /// One query on its way through the scan.
-struct Job<P> {
-    terms: Arc<Terms<P>>,
-    by_lane: Vec<Factors>,
+pub(super) struct Job<P> {
+    share: Share<P>,
     answer: Answer,
 }
 
@@ -42,8 +48,7 @@ impl<P: Scannable> RegionScan<P> {
     /// Adds a region to `scanner`, for pieces of so many lanes, each of up to `answer_bytes`.
     pub fn new(scanner: &Scanner, lanes: usize, answer_bytes: usize) -> Self {
         let shape = Shape::new(lanes, answer_bytes, scanner.threads());
-        let circle = scanner.circle(Pieces { shape, packer: Arc::new(Packer::new(shape)) }, WEIGHT);
-        Self { scanner: scanner.clone(), circle, terms: Mutex::default() }
+        Self { scanner: scanner.clone(), circle: scanner.circle(Pieces::new(shape), WEIGHT) }
     }
 
     /// For each lane, the sum of that lane of `view`'s pieces, each times `coefficients[lane][stripe]`: `lanes` sums of
@@ -57,28 +62,14 @@ impl<P: Scannable> RegionScan<P> {
     pub fn packing(&self) -> Packing {
         self.circle.pass().packer.packing()
     }
-
-    fn terms_of(&self, view: Arc<View<P>>) -> Arc<Terms<P>> {
-        let table = self.circle.pass().packer.table();
-        let mut known = self.terms.lock();
-        known.retain(|terms| terms.strong_count() > 0);
-        let is_same = |terms: &Arc<Terms<P>>| Arc::ptr_eq(&terms.view, &view) && Arc::ptr_eq(&terms.table, &table);
-        known.iter().rev().filter_map(Weak::upgrade).find(is_same).unwrap_or_else(|| {
-            let terms = Arc::new(Terms::new(view, table));
-            known.push(Arc::downgrade(&terms));
-            terms
-        })
-    }
 }
 
 #[async_trait::async_trait]
 impl<P: Scannable> Scan<P> for RegionScan<P> {
     /// An earlier answer's `buffer` saves zeroing a new one.
-    async fn answer_into(&self, view: Arc<View<P>>, mut coefficients: Vec<Vec<u8>>, buffer: Vec<u8>) -> Vec<u8> {
-        let (shape, terms) = (self.circle.pass().shape, self.terms_of(view));
-        coefficients.resize(shape.lanes, Vec::new());
-        let by_lane = coefficients.into_iter().map(|lane| terms.factors(lane)).collect();
-        self.circle.run(Job { terms, by_lane, answer: Answer::new(shape, buffer) }).await.answer.into_bytes()
+    async fn answer_into(&self, view: Arc<View<P>>, coefficients: Vec<Vec<u8>>, buffer: Vec<u8>) -> Vec<u8> {
+        let (shape, share) = (self.circle.pass().shape, self.circle.pass().share(view, coefficients));
+        self.circle.run(Job { share, answer: Answer::new(shape, buffer) }).await.answer.into_bytes()
     }
 
     fn prepare(&self, view: Arc<View<P>>) {
@@ -114,16 +105,43 @@ impl<P: Scannable> Pass for Pieces<P> {
     }
 
     fn scan(&self, unit: usize, batch: &[Arc<Job<P>>]) -> usize {
-        let (lane, _) = self.shape.lane_and_columns(unit);
-        let lists = Vec::from_iter(batch.iter().map(|job| &job.by_lane[lane].by_slot[..]));
         let mut sums = Vec::from_iter(batch.iter().map(|job| job.answer.part(unit)));
-        self.packer.packs.multiply(unit, &lists, &mut sums) + self.add_loose(unit, batch, &mut sums)
+        self.sum(unit, &Vec::from_iter(batch.iter().map(|job| &job.share)), &mut sums)
     }
 }
 
 impl<P: Scannable> Pieces<P> {
+    pub fn new(shape: Shape) -> Self {
+        Self { shape, packer: Arc::new(Packer::new(shape)), terms: Mutex::default() }
+    }
+
+    pub fn share(&self, view: Arc<View<P>>, mut coefficients: Vec<Vec<u8>>) -> Share<P> {
+        let terms = self.terms_of(view);
+        coefficients.resize(self.shape.lanes, Vec::new());
+        Share { by_lane: coefficients.into_iter().map(|lane| terms.factors(lane)).collect(), terms }
+    }
+
+    fn terms_of(&self, view: Arc<View<P>>) -> Arc<Terms<P>> {
+        let table = self.packer.table();
+        let mut known = self.terms.lock();
+        known.retain(|terms| terms.strong_count() > 0);
+        let is_same = |terms: &Arc<Terms<P>>| Arc::ptr_eq(&terms.view, &view) && Arc::ptr_eq(&terms.table, &table);
+        known.iter().rev().filter_map(Weak::upgrade).find(is_same).unwrap_or_else(|| {
+            let terms = Arc::new(Terms::new(view, table));
+            known.push(Arc::downgrade(&terms));
+            terms
+        })
+    }
+
+    /// Writes each query's sum for one unit over its place in `sums`. Returns the bytes that it read.
+    pub fn sum(&self, unit: usize, batch: &[&Share<P>], sums: &mut [&mut [u8]]) -> usize {
+        let (lane, _) = self.shape.lane_and_columns(unit);
+        let lists = Vec::from_iter(batch.iter().map(|job| &job.by_lane[lane].by_slot[..]));
+        self.packer.packs.multiply(unit, &lists, sums) + self.add_loose(unit, batch, sums)
+    }
+
     /// Adds every loose piece that any job of the batch has, with zeros for the jobs that lack it. Returns their bytes.
-    fn add_loose(&self, unit: usize, batch: &[Arc<Job<P>>], sums: &mut [&mut [u8]]) -> usize {
+    fn add_loose(&self, unit: usize, batch: &[&Share<P>], sums: &mut [&mut [u8]]) -> usize {
         let distinct = BTreeMap::from_iter(batch.iter().map(|job| (Arc::as_ptr(&job.terms), &job.terms.loose)));
         let all = distinct.values().flat_map(|loose| loose.iter());
         let rows = all.map(|loose| (loose.key, &loose.bytes[self.shape.row(loose.bytes.len(), unit)]));

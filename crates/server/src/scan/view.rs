@@ -51,6 +51,25 @@ impl<P> View<P> {
         self.blocks.resize_with(stripes.div_ceil(BLOCK), || Arc::new([const { None }; BLOCK]));
         self.stripes = stripes;
     }
+
+    /// A view of these pieces, which shares with this one all that has not changed. If nothing has, it is this very one.
+    pub(crate) fn changed_to<'a>(
+        mut self: Arc<Self>,
+        pieces: impl ExactSizeIterator<Item = Option<&'a Arc<P>>>,
+    ) -> Arc<Self>
+    where
+        P: 'a,
+    {
+        if self.stripes() != pieces.len() {
+            Arc::make_mut(&mut self).resize(pieces.len());
+        }
+        for (place, piece) in pieces.enumerate() {
+            if identity(self.get(place)) != identity(piece) {
+                Arc::make_mut(&mut self).set(place, piece.cloned());
+            }
+        }
+        self
+    }
 }
 
 impl<P> FromIterator<Arc<P>> for View<P> {

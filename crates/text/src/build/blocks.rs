@@ -1,5 +1,6 @@
 //! Seals a part's pages, and lays them into blocks on disk.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 
@@ -12,6 +13,8 @@ pub struct Blocks {
     file: File,
     block_bytes: usize,
     lengths: Vec<usize>,
+    /// For each that is dealt, by the number that it is to be stored under, where it lies in the file.
+    dealt: BTreeMap<u32, u32>,
 }
 
 /// Takes the pages of one shelf after another.
@@ -36,9 +39,15 @@ impl Blocks {
         self.lengths.len() as u32
     }
 
+    /// Whether it is of a shelf's lists or pairs, and those are [dealt](super::Layout::dealt_from).
+    pub fn is_dealt(&self, block: u32) -> bool {
+        self.dealt.contains_key(&block)
+    }
+
     /// # Panics
     /// If there is none of that number.
     pub fn read(&mut self, block: u32) -> io::Result<Vec<u8>> {
+        let block = self.dealt.get(&block).copied().unwrap_or(block);
         let mut bytes = vec![0; self.lengths[block as usize]];
         self.file.seek(SeekFrom::Start(u64::from(block) * self.block_bytes as u64))?;
         self.file.read_exact(&mut bytes)?;
@@ -61,7 +70,7 @@ impl Blocks {
 impl<'a> Binder<'a> {
     pub fn new(file: File, block_bytes: usize, keys: &'a dyn Keys, salt: u64) -> io::Result<Self> {
         let page_bytes = block_bytes - Sealed::Header.seal(keys, EVERYBODY, &[]).map_err(io::Error::other)?.len();
-        let blocks = Blocks { file, block_bytes, lengths: Vec::new() };
+        let blocks = Blocks { file, block_bytes, lengths: Vec::new(), dealt: BTreeMap::new() };
         Ok(Self { blocks, keys, salt, page_bytes, held: Vec::new(), first: None, shared: None, directory: Vec::new() })
     }
 
@@ -79,9 +88,14 @@ impl<'a> Binder<'a> {
     }
 
     /// After its last page.
-    pub fn close(&mut self, mut shelf: Shelf) -> io::Result<()> {
+    pub fn close(&mut self, mut shelf: Shelf, dealt_from: usize) -> io::Result<()> {
         if let Some(first) = self.first.take() {
             shelf.first_block = first;
+            let pages = shelf.records.len() as u32..self.blocks.count() - first;
+            if pages.len() >= dealt_from {
+                shelf.dealt = pages.len() as u32;
+                self.blocks.dealt.extend(pages.map(|page| (shelf.stored_as(page), shelf.block_of(page))));
+            }
         } else {
             let all = encode(&std::mem::take(&mut self.held));
             let has_room = |block: &u32| self.blocks.lengths[*block as usize] + all.len() <= self.page_bytes;
@@ -91,11 +105,11 @@ impl<'a> Binder<'a> {
             (self.shared, shelf.first_block, shelf.packed) = (Some(block), block, Some(start..start + sealed.len()));
             self.blocks.append(block, &sealed)?;
         }
-        let sealed = self.seal(
-            Sealed::Shelf { salt: self.salt },
-            shelf.collection,
-            &encode(&(&shelf, &shelf.serials, &shelf.strangers, &shelf.strangers.titles, crate::READING)),
-        )?;
+        let mut plain = encode(&(&shelf, &shelf.serials, &shelf.strangers, &shelf.strangers.titles, crate::READING));
+        if shelf.dealt > 0 {
+            plain.extend(encode(&shelf.dealt));
+        }
+        let sealed = self.seal(Sealed::Shelf { salt: self.salt }, shelf.collection, &plain)?;
         self.directory.push((shelf.collection, sealed.into()));
         Ok(())
     }
@@ -113,7 +127,7 @@ impl<'a> Binder<'a> {
             }
             Directory::InBlocks(sealed.len() as u32, first..self.blocks.count())
         };
-        Ok((Part { salt: self.salt, directory }, self.blocks))
+        Ok((Part { salt: self.salt, directory, is_dealt: !self.blocks.dealt.is_empty() }, self.blocks))
     }
 
     fn seal(&self, place: Sealed, collection: u16, plain: &[u8]) -> io::Result<Vec<u8>> {

@@ -79,6 +79,9 @@ pub struct Layout {
     pub list_pages: usize,
     /// A longer directory goes into blocks.
     pub directory_bytes: usize,
+    /// A main part's shelf with so many pages of lists and pairs has them *dealt*. Each query then covers only some of them,
+    /// and a search may [miss](crate::SearchPlan::do_without_missed) a block.
+    pub dealt_from: usize,
 }
 
 /// Takes the documents of a part, in any order.
@@ -200,11 +203,11 @@ impl Builder {
         self.sum(earlier, |totals| totals.versions).wrapping_add(crate::READING.into()).to_le_bytes()
     }
 
-    /// The usual layout for what it has taken.
+    /// The usual layout for what it has taken, with nothing dealt.
     pub fn layout(&self, block_bytes: usize) -> Layout {
         // Each switch sends every open device the header, and an index with records is switched every few seconds.
         let (list_pages, directory_bytes) = if self.has_records { (12, 1 << 10) } else { (1, 30 << 10) };
-        Layout { block_bytes, score_bits: 8, bits_per_pair: 16, list_pages, directory_bytes }
+        Layout { block_bytes, score_bits: 8, bits_per_pair: 16, list_pages, directory_bytes, dealt_from: usize::MAX }
     }
 
     /// What it has taken, without building it.
@@ -251,6 +254,8 @@ impl Builder {
             // So that even an empty library has a block to search.
             self.collection(earlier, EVERYBODY);
         }
+        // Every word takes a block of each part, and the hands would not go round if more than one of those were dealt.
+        let layout = if earlier.is_empty() { layout } else { Layout { dealt_from: usize::MAX, ..layout } };
         let (scratch, has_records, own) = (self.scratch.clone(), self.has_records, self.own.clone());
         let (mut ordered, mut contents) = self.sort()?;
         let mut binder = Binder::new(scratch.file()?, layout.block_bytes, keys, salt)?;

@@ -253,7 +253,14 @@ mod tests {
 
     #[test]
     fn a_cell_is_encoded_however_many_lists_share_it_and_however_small_its_pages_are() {
-        let layout = Layout { block_bytes: 0, score_bits: 8, bits_per_pair: 16, list_pages: 3, directory_bytes: 0 };
+        let layout = Layout {
+            block_bytes: 0,
+            score_bits: 8,
+            bits_per_pair: 16,
+            list_pages: 3,
+            directory_bytes: 0,
+            dealt_from: usize::MAX,
+        };
         let mut list = Growing::default();
         (0..40).for_each(|at| list.push(Posting { document: at << 20, score: (7 * at) as u8 }));
         let runs = encode(&bytes::Bytes::from(list.bytes));

@@ -107,7 +107,7 @@ impl<'a, 'k> ShelfBuilder<'a, 'k> {
         authorities.infer(|key, document| lists.add_one(Term::case(key), Posting { document, score: INFERRED }))?;
         shelf.steps = lists.finish(page_bytes, layout, documents, |page| binder.push(collection, page))?;
         filters.finish(&mut shelf, |page| binder.push(collection, page))?;
-        binder.close(shelf)
+        binder.close(shelf, layout.dealt_from)
     }
 
     fn add(&mut self, batch: &[(u64, Document)], source: &dyn Source) -> io::Result<()> {

@@ -80,9 +80,9 @@ export class Library {
   }
 
   /** Brings the index of the text up to date. */
-  async index() {
+  async index(...options: string[]) {
     const as = ["--profile", join(this.home, "admin.toml"), "--state", join(this.dir, "indexer")];
-    await promisify(execFile)(PROGRAM, ["index", ...as]);
+    await promisify(execFile)(PROGRAM, ["index", ...options, ...as]);
   }
 
   /** Uploads with the Rust command. */

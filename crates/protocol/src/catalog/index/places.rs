@@ -5,7 +5,8 @@ use std::sync::Arc;
 use lanternfold_scheme::Scheme;
 
 use super::{Bound, Index};
-use crate::catalog::{Commit, Fork, Numbering, Placing, Region, SnapshotId};
+use crate::catalog::seat::empty_digest;
+use crate::catalog::{Commit, Fork, Hands, Location, NameKey, Numbering, Placing, Region, SnapshotId};
 
 impl Index {
     /// That of the snapshot `pinned`. `None` as for [`Self::find`].
@@ -18,33 +19,75 @@ impl Index {
     /// The index of the snapshot `pinned`, as if one region were all of the library and its places were the stripes' numbers.
     /// Nothing here is secret.
     pub fn of_region(&self, scheme: &Scheme, region: Region, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
-        let Some(all) = self.at(pinned)? else { return Ok(None) };
-        let numbering = all.newest_numbering();
-        let there =
-            numbering.of(region).iter().map(|stripe| stripe.map(|it| it as usize).filter(|&it| it < all.stripes.len()));
-        let stripes = there.clone().map(|stripe| stripe.map_or(Bound::default(), |it| all.stripes[it])).collect();
+        Ok(self.at(pinned)?.map(|all| all.of_places(scheme, all.newest_numbering().of(region))))
+    }
+
+    /// The same for both regions of blocks, in which to [find what each hand fetches](Self::find_for_hands).
+    pub fn of_hands(&self, scheme: &Scheme, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
+        Ok(self.at(pinned)?.map(|all| {
+            let places = [Region::Dealt, Region::Blocks].map(|region| all.newest_numbering().of(region).to_vec());
+            let numbering = Some(Numbering::of_hands(all.hands()).into());
+            Self { numbering, ..all.of_places(scheme, &places.concat()) }
+        }))
+    }
+
+    /// The sizes of the regions of blocks at the newest snapshot.
+    pub fn hands(&self) -> Hands {
+        let numbering = self.newest_numbering();
+        Hands { dealt: numbering.of(Region::Dealt).len(), common: numbering.of(Region::Blocks).len() }
+    }
+
+    /// In an index [of hands](Self::of_hands): for each hand, where its query is aimed, and which of the `wanted` that fetches.
+    /// The first matter most. A hand that can fetch none of those that are left gets the empty stripe, and a number past theirs.
+    /// It takes the same time for all names.
+    pub fn find_for_hands(&self, scheme: &Scheme, wanted: &[NameKey; Hands::COUNT]) -> [(Location, u32); Hands::COUNT] {
+        let find = |name| self.find(scheme, name, self.id).ok().flatten().expect("it covers its own snapshot").location;
+        let (hands, mut found) = (self.hands(), wanted.each_ref().map(find));
+        let places = found.each_mut().map(|location| {
+            let (place, seat) = scheme.stripe_and_seat(location.slot);
+            location.slot = scheme.slot(hands.position(place as u32) as usize, seat);
+            place as u32
+        });
+        let idle = Location { slot: scheme.slot(hands.stripes(), 0), digest: empty_digest(scheme), ..found[0] };
+        let pick = |nth| (0..).zip(found).fold(idle, |own, (at, other)| Location::select(at == nth, other, own));
+        hands.assign(&places).map(|nth| (pick(nth), nth))
+    }
+
+    /// Of an index that has one snapshot alone.
+    fn of_places(&self, scheme: &Scheme, places: &[Option<u32>]) -> Self {
+        let there = places.iter().map(|stripe| stripe.map(|it| it as usize).filter(|&it| it < self.stripes.len()));
+        let stripes = there.clone().map(|stripe| stripe.map_or(Bound::default(), |it| self.stripes[it])).collect();
         let placed = there.enumerate().filter_map(|(place, stripe)| Some([place, stripe?]));
         let slots = placed.flat_map(|both| (0..scheme.seats).map(move |seat| both.map(|it| scheme.slot(it, seat).0)));
-        let keys = slots.flat_map(|[new, old]| all.keys.in_slot(old).iter().map(move |&key| (new, key)));
-        Ok(Some(Self { id: pinned, keys: keys.collect(), stripes, empty: self.empty.clone(), ..Self::default() }))
+        let keys = slots.flat_map(|[new, old]| self.keys.in_slot(old).iter().map(move |&key| (new, key)));
+        Self { id: self.id, keys: keys.collect(), stripes, empty: self.empty.clone(), ..Self::default() }
     }
 
     /// What a librarian gives a commit that follows the newest snapshot.
-    pub(crate) fn placing_for(&self, commit: &Commit) -> Option<Placing> {
+    /// A stripe of blocks is dealt if it is written as one of the `dealt`, and then until it is written again.
+    pub(crate) fn placing_for(&self, commit: &Commit, dealt: &[u32]) -> Option<Placing> {
+        let deal = |regions: &mut [Option<Region>], stripe: &u32| {
+            if let Some(region @ Some(Region::Blocks)) = regions.get_mut(*stripe as usize) {
+                *region = Some(Region::Dealt);
+            }
+        };
         let mut regions = self.regions_of(&self.stripes);
         regions.resize(commit.stripe_count as usize, None);
+        let before = self.numbering.iter().flat_map(|numbering| numbering.of(Region::Dealt));
+        before.flatten().for_each(|stripe| deal(&mut regions, stripe));
         for (number, stripe) in &commit.stripes {
             if let Some(region) = regions.get_mut(*number as usize) {
                 *region = self.region_of(&Bound::of(stripe));
             }
         }
         let is_needed = self.numbering.is_some() || regions.contains(&Some(Region::Blocks));
+        dealt.iter().for_each(|stripe| deal(&mut regions, stripe));
         is_needed.then(|| self.newest_numbering().placing_for(regions))
     }
 
     pub(crate) fn has_stripes_to_place(&self) -> bool {
         let idle = Commit { stripe_count: self.stripes.len() as u32, ..Commit::default() };
-        self.placing_for(&idle) != self.numbering.as_deref().map(Numbering::unchanged)
+        self.placing_for(&idle, &[]) != self.numbering.as_deref().map(Numbering::unchanged)
     }
 
     /// Applies a commit's placing, ahead of its stripes. Returns what undoes that, if there was a numbering before.
@@ -78,7 +121,7 @@ impl Index {
         stripes.iter().map(|stripe| self.region_of(stripe)).collect()
     }
 
-    /// The one that a stripe belongs in, unless it is empty.
+    /// The one that a stripe belongs in, unless it is empty or dealt.
     fn region_of(&self, stripe: &Bound) -> Option<Region> {
         let has_blocks = stripe.width == self.guide.stripes_of_blocks.1;
         (stripe.width > 0).then_some(if has_blocks { Region::Blocks } else { Region::Documents })

@@ -58,8 +58,10 @@ impl Library {
         for (&stripe, &region) in &written {
             _ = if let Some(region) = region { self.model.insert(stripe, region) } else { self.model.remove(&stripe) };
         }
+        let dealt = Vec::from_iter(written.iter().filter(|it| *it.1 == Some(Region::Dealt)).map(|it| *it.0));
         let widths = [256, self.scheme.for_blocks().unwrap().answer_bytes() as u32];
-        let stripe = |region| Stripe { width: widths[region as usize], digest: Digest([1; 32]), root: Digest([2; 32]) };
+        let width = |region| widths[usize::from(region != Region::Documents)];
+        let stripe = |region| Stripe { width: width(region), digest: Digest([1; 32]), root: Digest([2; 32]) };
         let mut commit = Commit {
             number: self.index.id().number + 1,
             parent: self.index.id().manifest,
@@ -69,7 +71,7 @@ impl Library {
         };
         match author {
             Author::Earlier => commit.block_stripe_count = self.stripes_of(Region::Blocks).len() as u32,
-            Author::Librarian => commit.placing = self.index.placing_for(&commit),
+            Author::Librarian => commit.placing = self.index.placing_for(&commit, &dealt),
             Author::Thief => {
                 let mut any = || self.rng.random_range(0..2 * commit.stripe_count + 2);
                 let change = |_| (Region::ALL[any() as usize % 2], any(), Some(any()).filter(|it| it % 5 > 0));
@@ -184,7 +186,7 @@ fn documents_that_were_stored_after_an_index_move_down_a_few_at_a_time() {
 fn the_next_commit_mends_any_placing_of_a_thief() {
     for seed in 0..40 {
         let mut library = Library::new(seed);
-        for region in Region::ALL.repeat(5) {
+        for region in [Region::Documents, Region::Blocks].repeat(5) {
             let written = library.draw(region, 3, 9);
             library.commit(Author::Librarian, written);
             library.check_regions();
@@ -223,4 +225,32 @@ fn a_placing_ends_a_front_and_a_numbering_an_index_with_these_bytes() {
     let [sizes, changes] = [&[2, 1, 1][..], &[2, 0, 0, 1, 1, 1, 0, 1, 0]];
     assert!(manifest.front().ends_with(&[&[1, 1], sizes, changes].concat()));
     assert!(library.index.to_bytes().ends_with(&[2, 1, 1, 1, 1, 1, 0]));
+}
+
+#[test]
+fn a_stripe_is_dealt_as_it_was_last_written_and_after_a_thief_every_stripe_of_blocks_is_still_covered() {
+    for seed in 0..40 {
+        let (mut library, mut device) = (Library::new(seed), Library::new(seed).index);
+        for number in 0..40 {
+            let region = Region::ALL[library.rng.random_range(0..3)];
+            let [emptied, begun] = [(); 2].map(|()| library.rng.random_range(0..12));
+            let mut written = library.draw(region, emptied, begun);
+            let rewritten = library.stripes_of(Region::ALL[1 + number % 2]).into_iter().take(2);
+            written.extend(rewritten.map(|stripe| (stripe, Some(Region::ALL[2 - number % 2]))));
+            let manifest = library.commit(Author::Librarian, written);
+            library.check_regions();
+            device.apply(&manifest).unwrap();
+            device = Index::parse(&[device.to_stored().into()]).unwrap();
+            assert_eq!(device.to_bytes(), library.index.to_bytes());
+            let hands = device.of_hands(&library.scheme, manifest.id()).unwrap().unwrap().hands();
+            assert_eq!(hands.stripes(), crate::queries::Span::Hands(0).stripes(&manifest));
+        }
+        library.commit(Author::Thief, BTreeMap::new());
+        library.commit(Author::Librarian, BTreeMap::new());
+        library.model.values_mut().for_each(|region| *region = Region::Blocks.min(*region));
+        library.check_regions();
+        for (id, numbering) in &library.past {
+            assert_eq!(*library.index.numbering_at(*id).unwrap().unwrap(), *numbering);
+        }
+    }
 }
