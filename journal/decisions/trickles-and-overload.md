@@ -14,11 +14,13 @@ takes its least rate from evidence: what another relay has lately brought over t
 | A fixed least rate for each call | It must be below the slowest line's 16 KiB a second, which a trickle exceeds |
 | The best rate at which a reply has arrived | Bytes that lay in a buffer while the device was busy would pass for a quick line |
 | A second relay's pin as a probe | A few KB show little beyond the round trip |
-| **A third of the pace of another relay's last whole retrieval** | Chosen. That is a true lower bound on the line, as it was then. If the line has slowed since, it costs one needless query |
+| **A third of the pace of another relay's last whole retrieval** | Chosen. That is a true lower bound on the line, as it was then. If the line has slowed since, it costs a needless query for each other relay, once |
 
 The call's progress says whether its reply has *begun*. Until then the wait is a queue, and a hedge would only lengthen it.
 
 On the simulated clock, in [`trickles.rs`](../../testing/simulation/src/trickles.rs), the longest wait is 0.98 s with one relay at 5 Mbit/s and 15 reads a second, and 0.88 s at 1 Mbit/s with a read every 2 s.
+
+**A wrong guess** was that only the first attempt need be judged. With two of three at 200 kbit/s the hedge went to the other one, whose last time was still good, and a read took 31 s.
 
 ## Overload
 

@@ -83,7 +83,7 @@ def paused_devices(episodes: Episodes) -> None:
 def _drop_for_a_while(episodes: Episodes, rules: list[str]) -> None:
     """Gives each relay its rule. No node counts as down for that, so it excuses nothing."""
     library = episodes.library
-    for relay, rule in zip(library.relays, rules):
+    for relay, rule in zip(library.relays, rules, strict=False):
         relay.rules = [rule]
     library.firewall()
     sleep(episodes.lots.uniform(6, 10))
@@ -100,7 +100,9 @@ def split_views(episodes: Episodes) -> None:
     different = [order[at * count % 32 :][:count] for at in range(len(relays))]
     for missed in different, [order[:7]] * len(relays), [order] * len(relays):
         ports = [",".join(server.ports for server in servers) for servers in missed]
-        rules = [f"out meta skgid {relay.group} tcp dport {{ {of} }} drop" for relay, of in zip(relays, ports)]
+        rules = [
+            f"out meta skgid {relay.group} tcp dport {{ {of} }} drop" for relay, of in zip(relays, ports, strict=True)
+        ]
         _drop_for_a_while(episodes, rules)
 
 

@@ -123,15 +123,17 @@ async fn longest_wait(load: &Load, reader: &Client, reads: u32, gap: Duration) -
 
 /// A relay that is paused in the middle of a read costs 0.8 s, and the read by the next.
 #[test]
-fn one_or_two_relays_that_trickle_cost_no_more_than_a_paused_one() {
+fn one_or_two_relays_that_trickle_cost_no_more_than_paused_ones() {
     let (seldom, often) = (2 * SECOND, SECOND / 15);
-    for (trickling, kilobits, reads, gap) in [(1, 5000, 45, often), (1, 1000, 6, seldom)] {
+    for (trickling, kilobits, reads, gap) in
+        [(1, 5000, 45, often), (1, 1000, 6, seldom), (2, 200, 6, seldom), (2, 1000, 30, often)]
+    {
         holds_once(full_slots(3), async |load| {
             let (reader, wires) = reader(load).await;
             (0..trickling).for_each(|relay| wires.hold(&format!("relay-{relay}"), kilobits));
             let longest = longest_wait(load, &reader, reads, gap).await;
             println!("{trickling} at {kilobits} kbit/s, a read every {gap:?}: {longest:?}");
-            assert!(longest < SECOND * 11 / 10, "{longest:?} with {trickling} at {kilobits} kbit/s");
+            assert!(longest < SECOND * trickling + SECOND / 10, "{longest:?} with {trickling} at {kilobits} kbit/s");
             assert!(wires.tap.take().iter().all(|call| call.to.starts_with("relay")), "servers saw the reader");
         });
     }
@@ -151,12 +153,12 @@ fn a_long_read_leaves_a_relay_that_begins_to_trickle() {
 }
 
 #[test]
-fn a_line_that_becomes_slow_draws_one_needless_query_and_then_none() {
+fn a_line_that_becomes_slow_draws_a_needless_query_for_each_other_relay_and_then_none() {
     holds_once(full_slots(3), async |load| {
         let (reader, wires) = reader(load).await;
         wires.hold(OWN, 600);
         longest_wait(load, &reader, 1, SECOND).await;
-        assert_eq!(wires.queries(), 2);
+        assert_eq!(wires.queries(), 1 + 2);
         longest_wait(load, &reader, 4, 5 * SECOND).await;
         longest_wait(load, &reader, 6, Duration::ZERO).await;
         assert_eq!(wires.queries(), 4 + 6);

@@ -139,8 +139,8 @@ pub struct Situation {
     pub servers_are_busy: bool,
     /// How many have lately told the device of overload.
     pub witnesses: usize,
-    /// How much longer the first attempt's reply may take, if it has begun and a quicker relay is yet to be tried.
-    pub until_trickling: Option<Duration>,
+    /// An attempt whose reply has begun, and how much longer that may take while a quicker relay is yet to be tried.
+    pub until_trickling: Option<(usize, Duration)>,
     pub is_line_full: bool,
     /// How long a pin may take. Pins are cheap, so they are hedged early.
     pub pin_patience: Duration,
@@ -418,11 +418,12 @@ impl Retries {
         if self.ground == Ground::Waiting && self.attempts.iter().any(|it| it.is_direct && is_answered(it)) {
             self.reported = None;
         }
-        let until_trickling = situation.until_trickling.filter(|_| self.attempts[0].may_trickle());
-        if until_trickling == Some(Duration::ZERO) {
-            self.attempts[0].has_trickled = true;
+        let trickle = situation.until_trickling.filter(|&(number, _)| self.attempts[number].may_trickle());
+        if let Some((number, Duration::ZERO)) = trickle.filter(|_| self.attempts.len() < MOST_RELAYS) {
+            self.attempts[number].has_trickled = true;
             return Next::TryRelay;
         }
+        let until_trickling = trickle.map(|(_, left)| left).filter(|left| !left.is_zero());
         let (left, standings) = (self.time_left(), Vec::from_iter(self.standings(situation)));
         let wait = |longest: Duration| Next::Wait(longest.min(left).min(until_trickling.unwrap_or(left)));
         let by_relays = || standings.iter().filter(|(attempt, _)| !attempt.is_direct);

@@ -89,7 +89,10 @@ fn story(world: &World) -> String {
                 has_untried_last_resort: world.servers.is_some() && attempts.iter().all(|it| it.0.is_some()),
                 servers_are_busy: world.are_busy,
                 witnesses: world.witnesses,
-                until_trickling: world.trickles_from.map(|from| ms(from).saturating_sub(ms(now))).filter(|_| now > 0),
+                until_trickling: world
+                    .trickles_from
+                    .map(|from| (0, ms(from).saturating_sub(ms(now))))
+                    .filter(|_| now > 0),
                 is_line_full: false,
                 pin_patience: ms(50),
             };
