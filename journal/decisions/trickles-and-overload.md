@@ -20,7 +20,7 @@ The call's progress says whether its reply has *begun*. Until then the wait is a
 
 On the simulated clock, in [`trickles.rs`](../../testing/simulation/src/trickles.rs), the longest wait is 0.98 s with one relay at 5 Mbit/s and 15 reads a second, and 0.88 s at 1 Mbit/s with a read every 2 s.
 
-**A wrong guess** was that only the first attempt need be judged. With two of three at 200 kbit/s the hedge went to the other one, whose last time was still good, and a read took 31 s.
+**A wrong guess** was that only the first attempt need be judged. With two of three at 200 kbit/s the hedge went to the other one, whose last time was still good, and a read took 31 s. It now takes 1.8 s, and 2.1 with both at 1 Mbit/s under load.
 
 ## Overload
 

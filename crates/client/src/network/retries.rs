@@ -102,6 +102,8 @@ struct Attempt {
     /// Whether its relay was last asked to serve it after all others.
     is_hedge: bool,
     has_trickled: bool,
+    /// Whether a quorum had just signed the roll when it began.
+    had_quorum: bool,
     began: Duration,
     age: Duration,
     /// The bytes that have made it younger.
@@ -256,7 +258,8 @@ impl Retries {
 
     /// Returns the new attempt's number.
     pub fn begin(&mut self, is_direct: bool) -> usize {
-        self.attempts.push(Attempt { is_direct, began: self.now, ..Attempt::default() });
+        let had_quorum = self.has_seen_quorum();
+        self.attempts.push(Attempt { is_direct, had_quorum, began: self.now, ..Attempt::default() });
         self.attempts.len() - 1
     }
 
@@ -474,8 +477,11 @@ impl Retries {
         } else if matches!(direct, Some(Phase::Refused(why)) if !matches!(why, Refusal::Unavailable(_))) {
             // The servers themselves have refused, and a relay that takes so long will not do better.
             Next::GiveUp
-        } else if let Some(last) =
-            self.attempts.iter().rposition(Attempt::lacked_servers).filter(|_| !self.has_forgiven)
+        } else if let Some(last) = self
+            .attempts
+            .iter()
+            .rposition(Attempt::lacked_servers)
+            .filter(|&at| !self.has_forgiven && !self.attempts[at].had_quorum)
         {
             // With a quorum's signatures, fewer will do.
             match self.signed {
