@@ -17,7 +17,7 @@ A relay refused below 34 although 32 decode, and a reader took two relays that a
 | Who settles it if the relays cannot? | The servers that no relay has shown, or for a page the librarians | All 40, as before. Now no server that a relay reaches sees the reader, and in a true outage the others are dead |
 | How is a relay that reaches nobody left? | It refuses a pin at once | The reader's memory. That would not help a command, and must be given up now and then, at the price of another slow read |
 
-The time that a relay gave lost servers to come back, 1.4 s, has moved into the roll call, so an outage is refused after 1.8 s as before. The relay no longer tells readers' queries from probes by the count of servers: both are gathered from 32.
+The time that a relay gave lost servers to come back, 1.4 s, has moved into the roll call, so an outage is refused after 1.8 s. With several relays it was 1.45. The relay no longer tells readers' queries from probes by the count of servers: both are gathered from 32.
 
 ## What it gained
 
@@ -29,6 +29,8 @@ On the simulated clock, in [`split_views.rs`](../../testing/simulation/src/split
 | All relays miss the same servers | Refused, by reading | Served within 1 s |
 | The relays reach too few servers, or none | 2 s for every read | One slow read, and then within 0.2 s |
 | Healthy, or 6 down | | No roll is called, and no request is longer |
+
+On real processes and busy cores, a whole `lanternfold get` took a median of 0.16 s when healthy, 0.15 with 6 paused, 0.17 in the split, and 0.25 with relays that reached nobody. With 7 paused it was refused after 1.9 s. That is one run, of 3 to 8 reads each.
 
 ## Wrong guesses
 
