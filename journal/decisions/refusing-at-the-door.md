@@ -26,6 +26,31 @@ But refuse nothing of a burst of twice the capacity for 2 s.
 
 [`tests/overload`](../../crates/net/tests/overload/model.rs) runs the real queues between modelled readers and servers, so these are **not measurements.** A turn takes 60 ms and 0.6 or 1.2 ms for each query,
 which gives a capacity of 856 or 498 a second with 6 silent. Waits are the reader's, in ms, of reads that began from the fifth second on. The control is `c2548d4f`'s queue.
+Each cell has one run at each capacity, the higher first. They had 32 relays unless the row says otherwise, and 1 or 3 relays did as well or better at twice the capacity.
+
+| | The control | Now |
+| --- | --- | --- |
+| **Twice the capacity:** the part of it that is answered | 0.98, 1.00 | 1.00, 1.00 |
+| Answered, median / p99 | 3,005 / 5,914, 3,039 / 5,841 | 1,035 / 1,308, 1,078 / 1,354 |
+| Refused, p99 | 3,130, 3,130 | 380, 380 |
+| At 90%, from 2 s after the end | 2,659 / 3,063, 2,648 / 3,212 | 544 / 708, 614 / 802 |
+| **1.2 times the capacity,** after 15 s: answered, p99 | 7,373, 6,333 | 1,182, 1,227 |
+| **A burst** amid 75%: p99, with none refused | 2,863, 3,149 | 2,974, 3,360 |
+| **90% of the capacity:** median / p99 | 435 / 519, 579 / 709 | 437 / 512, 577 / 709 |
+| Reads that waited for a place | 0, 83 | 0, 0 |
+| The same as 6 fall silent | 14, 9 | 5, 0 |
+| The same with one relay | 270, 174 | 0, 0 |
+| The p99 of those 5 s, with 32 relays | 711, 875 | 713, 887 |
+| **Twice the capacity, 35% of it direct:** relayed reads, p99 | 3,557, 4,086 | 1,282, 1,317 |
+| The parts of relayed and of direct reads that were shed | 0.44 and 0.52, 0.42 and 0.50 | 0.43 and 0.58, 0.42 and 0.56 |
+
+So the queue was not what held reads up as 6 fell silent. The model's gathering is crude, and waits 300 ms for a silent server.
+Nor does the model's control show direct readers crowding the others out, which was seen on servers with a tenth of a core.
+
+[The simulation](../../testing/simulation/src/overload.rs) has the real readers, relays and servers, with 6 paused and a capacity of 95 a second. At twice that, one relay answered 1.03 of it with a p99 of 929, and refused within 144.
+Three relays answered 0.97 with 1,138, and refused within 285. With a third of the readers direct, **it missed the fifth second:** 0.87, 2,228 and 1,408, with 0.55 and 0.59 shed. Four doors that each carry so little take longer to stand.
+
+**None of this has been timed on real processes.**
 
 ## What else was tried
 
@@ -36,7 +61,7 @@ All with 32 relays. *A late burst* is one with 90% of the capacity before and af
 | A queue may grow by 16 by chance, after 2 s | Five late bursts had up to 4.8% refused. One relay's refusals tipped its neighbours |
 | By 24, or a second's work | Three had up to 1.3% |
 | By 32 | None. But at a capacity of 500 the fifth second's p99 was 1,523 to 1,986 |
-| By 32, after 1.5 s | Two had up to 0.07%, and that p99 was 1,320 to 1,417. We chose 1.65 s |
+| By 32, after 1.5 s | Two had up to 0.07%, and that p99 was 1,320 to 1,417. We chose 1.65 s, with which one late burst had 4 of 14,879 refused |
 | By 32, and a second test for quick growth | No better than that, for one more rule |
 | A scan's queue stands like a door, and keeps 1.2 s | The slowest servers stood for good, and the p99 of refusals was 2,583 |
 | A round of 600 ms while shedding, in place of 750 | A p99 about 180 lower. Not taken: a library whose scan is slower than the model's would lose capacity, and go on shedding |
@@ -48,6 +73,7 @@ All with 32 relays. *A late burst* is one with 90% of the capacity before and af
 ## Not mended
 
 - **A slight overload, or a small relay, takes longer.** A queue must grow by 32, or by a round's work. At 1.2 times the capacity that takes 5 to 10 s, in which reads wait up to 3 s.
+- **Just over the capacity only one kind is shed:** direct readers where there are several relays, and relayed ones where there is one. In a burst up to 0.5% of the direct reads were refused.
 - **With one relay, direct readers are shed less:** a fifth of them, against three fifths of the others. A server gives each line its fair share, and there are only two.
 - **A search takes several places at once,** so in an overload it is refused more often than a read.
 - When servers shed by ticket, the model answered up to 12% more than its capacity. Different slow servers then missed different reads. Choosing whom to ask could get that without shedding.
