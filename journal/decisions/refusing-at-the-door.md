@@ -50,7 +50,17 @@ Nor does the model's control show direct readers crowding the others out, which 
 [The simulation](../../testing/simulation/src/overload.rs) has the real readers, relays and servers, with 6 paused and a capacity of 95 a second. At twice that, one relay answered 1.03 of it with a p99 of 929, and refused within 144.
 Three relays answered 0.97 with 1,138, and refused within 285. With a third of the readers direct, **it missed the fifth second:** 0.87, 2,228 and 1,408, with 0.55 and 0.59 shed. Four doors that each carry so little take longer to stand.
 
-**None of this has been timed on real processes.**
+## On real processes
+
+`bench/overload 45 --documents 3000` ran in turn with the control, with all nodes and the readers on four cores of a machine whose load was 150 to 190. Its capacity wandered about 40 a second, so these runs are noisy.
+**The targets were missed.** There a refusal takes the same cores as an answer, and reads took 0.4 to 0.7 s at half the capacity. The rate swung every 3 s or so, and we have not found why.
+
+| | Answered a second | Answered, p99 | Refused, p99 | Called an outage | Seconds until normal |
+| --- | --- | --- | --- | --- | --- |
+| The control, p99s over the whole run | 4, 18 | 18,225, 7,646 | 15,624, 4,580 | 73, 0 | Over 7, both times |
+| Now, p99s of the worst second from the fifth | 19, 33 | 2,918, 4,307 | 1,011, 2,104 | 0, 0 | 1, 4 |
+
+Offered 130 a second from a cold start, with 1,000 documents, both answered about 41 and had p99s of 15 s. The control called 30 refusals an outage, and the new program 1.
 
 ## What else was tried
 
