@@ -45,10 +45,17 @@ enum Way {
     Direct,
     DirectToALargeLibrary,
     WhileFewAreWhole,
+    WhileTheRelayMissesServers,
 }
 
-const WAYS: [Way; 5] =
-    [Way::Following, Way::ThroughARelay, Way::Direct, Way::DirectToALargeLibrary, Way::WhileFewAreWhole];
+const WAYS: [Way; 6] = [
+    Way::Following,
+    Way::ThroughARelay,
+    Way::Direct,
+    Way::DirectToALargeLibrary,
+    Way::WhileFewAreWhole,
+    Way::WhileTheRelayMissesServers,
+];
 
 /// The dice fall the same in every visit. Requests of the `leaky` kind leave later once a document has been found.
 fn visit(way: Way, wanted: Wanted, leaky: Option<&'static str>) -> Transcript {
@@ -92,6 +99,12 @@ fn visit(way: Way, wanted: Wanted, leaky: Option<&'static str>) -> Transcript {
         read(&device, Class::default()).await;
         if way == Way::WhileFewAreWhole {
             move_the_outage_for_good(load, false).await;
+            return read(&device, Class::default()).await;
+        }
+        if way == Way::WhileTheRelayMissesServers {
+            let missed = library.servers()[..3].iter().map(|server| server.name.clone()).collect();
+            library.machine("relay-0").replug(|cable| cable.misses = missed);
+            sleep(3 * SECOND).await;
             return read(&device, Class::default()).await;
         }
         let first_head = device.steps().newest_head().unwrap();

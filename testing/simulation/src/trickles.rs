@@ -25,11 +25,13 @@ use crate::wiretap::{Sighting, Wiretap};
 const SECOND: Duration = Duration::from_secs(1);
 const OWN: &str = "the reader's own";
 
+/// Its kilobits a second, and whose turn it is.
+type Wire = (u64, Arc<tokio::sync::Mutex<()>>);
+
 /// A reader's way to the nodes. A reply passes its node's wire, part by part, and then the reader's own.
 struct Wires {
     network: Arc<dyn Network>,
-    /// Of those that are thin: kilobits a second, and whose turn it is.
-    thin: Mutex<BTreeMap<String, (u64, Arc<tokio::sync::Mutex<()>>)>>,
+    thin: Mutex<BTreeMap<String, Wire>>,
     clock: Arc<LineClock>,
     received: AtomicU64,
     spoils_folds: AtomicBool,
