@@ -49,6 +49,7 @@ Nor does the model's control show direct readers crowding the others out, which 
 
 [The simulation](../../testing/simulation/src/overload.rs) has the real readers, relays and servers, with 6 paused and a capacity of 95 a second. At twice that, one relay answered 1.03 of it with a p99 of 929, and refused within 144.
 Three relays answered 0.97 with 1,138, and refused within 285. With a third of the readers direct, **it missed the fifth second:** 0.87, 2,228 and 1,408, with 0.55 and 0.59 shed. Four doors that each carry so little take longer to stand.
+From the eighth second the rate and the waits were met, but **the two kinds were not shed alike:** of relayed and direct reads, 0.39 and 0.67 were shed. That test is not in the gate.
 
 ## On real processes
 
