@@ -4,7 +4,10 @@
 //! it has lately taken, which is true but a whole scan old. The rest of a wait is the link's: its round trip, and a time for
 //! each sum. That time grows when the link or the gatherer's own intake fills, so a jam makes sums dearer and cannot feed itself.
 
+use std::time::Duration;
+
 use lanternfold_protocol::messages::{Answer, Load};
+use lanternfold_protocol::timing::BEAT;
 
 /// How late a server's answers are is a mean over about so many.
 const ANSWERS_FOR_A_SPREAD: f32 = 32.0;
@@ -54,6 +57,11 @@ impl Forecast {
     /// When an answer of so many sums is as likely to have come as not.
     pub fn due(&self, sums: usize) -> f32 {
         self.wait + self.each_sum * sums as f32
+    }
+
+    /// Whether a server that has been silent for so long has missed a beat. It may have stopped.
+    pub fn has_missed_a_beat(round_trip: f32, silence: Duration) -> bool {
+        silence.as_secs_f32() > 1.25 * (BEAT.as_secs_f32() + round_trip)
     }
 
     /// When it has very likely come. The best server has the least.

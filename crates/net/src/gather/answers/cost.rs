@@ -11,6 +11,8 @@ const LEAST_FOR_A_SUM: f32 = 0.008;
 const SCANS_IN_A_SUM: f32 = 0.02;
 /// A scan that delays nobody is still not free.
 const LEAST_FOR_A_SCAN: f32 = 0.0012;
+/// When a sum takes so long on most links, it costs other retrievals as much time as its own.
+const A_FULL_INTAKE: f32 = 0.005;
 /// The chance of a wait is worked out at so many times, each further from the last by this factor.
 const STEPS: (usize, f32) = (32, 1.2);
 
@@ -57,7 +59,10 @@ impl Market {
         // A longer scan delays only the retrievals that wait for this server last.
         let end = when_one_is_out(&servers[..=fewest]);
         let tolls = servers.iter().map(|it| it.toll * it.is_out(Forecast::USUAL_SUMS, end)).collect();
-        let sum = (price.0 as f32 * servers[fewest / 2].wait + LEAST_FOR_A_SUM) / fewest as f32;
+        // Sums that queue at the gatherer hold up its other retrievals too, the more so the longer that queue is.
+        let mut each_sum = Vec::from_iter(servers[..fewest].iter().map(|it| it.each_sum));
+        let jam = each_sum.select_nth_unstable_by(fewest / 2, f32::total_cmp).1.powi(2) / A_FULL_INTAKE;
+        let sum = (price.0 as f32 * servers[fewest / 2].wait + LEAST_FOR_A_SUM + jam) / fewest as f32;
         Self { servers, tolls, sum }
     }
 

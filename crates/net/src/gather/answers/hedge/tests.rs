@@ -72,6 +72,16 @@ fn the_table_of_cases() {
         ("a late answer still counts", &[At(100), Reply(0..34), At(129), Reply(34..37)], "decode"),
         ("too many stragglers cost scans", &[At(100), Reply(0..31), At(129)], "2 queries, 0 sums, wait for 257"),
         (
+            "if they are silent, the others send every sum meanwhile",
+            &[At(100), Reply(0..20), At(126), Silent(31..38)],
+            "2 queries, 100 sums, wait for 128",
+        ),
+        (
+            "and the first stand-in is the last that is waited for",
+            &[At(100), Reply(0..31), At(126), Silent(31..38), At(130), Reply(0..31), At(230), Reply(38..39)],
+            "decode",
+        ),
+        (
             "further sums can be late too",
             &[At(100), Reply(0..34), At(129), At(139), Reply(0..33), At(150)],
             "0 queries, 33 sums, wait for a reply",
