@@ -107,7 +107,7 @@ for (const [program, host] of Object.entries(HOSTS)) {
   });
 
   test(`${program}: nothing of a request or of a reply is passed on until it is whole`, async () => {
-    const request = begin(await host(), "call?wire=10", { method: "POST", headers: { "content-length": 600_000 } });
+    const request = begin(await host(), "call?wire=11", { method: "POST", headers: { "content-length": 600_000 } });
     const [seen, responded] = [relay.exchanges.length, once(request, "response")];
     request.write(Buffer.alloc(599_999));
     await linger();
@@ -116,7 +116,7 @@ for (const [program, host] of Object.entries(HOSTS)) {
     relay.meddle = (_, response) => drip(response);
     request.end(Buffer.alloc(1));
     await responded;
-    assert.equal(relay.exchanges[seen].url, "/v1/call?wire=10");
+    assert.equal(relay.exchanges[seen].url, "/v1/call?wire=11");
     assert.ok(relay.exchanges[seen].ended);
     request.destroy();
   });

@@ -91,7 +91,7 @@ class Visitor {
   }
 
   async exchange(node, request, pass) {
-    const response = await fetch(`${node.address}/v1/call?wire=10`, { method: "POST", body: bytes(sized(pass), sized(request)) });
+    const response = await fetch(`${node.address}/v1/call?wire=11`, { method: "POST", body: bytes(sized(pass), sized(request)) });
     const body = Buffer.from(await response.arrayBuffer());
     const outcome = body.subarray(body.findIndex((byte) => byte !== 0));
     assert.equal(outcome.readUInt32LE(1), outcome.length - 5);
@@ -120,10 +120,10 @@ test("page.url signs in a test reader, and writer-page.url a writer", async () =
 
 test("a front says which wire versions it speaks to a page that uses another", async () => {
   const call = (version) => fetch(`${relay.address}/v1/call?wire=${version}`, { method: "POST", body: sized("") });
-  const refused = await call(11);
+  const refused = await call(12);
   assert.equal(refused.status, 426);
-  assert.deepEqual(Buffer.from(await refused.arrayBuffer()), bytes([2], sized([15, 10, 10, 11, 11])));
-  assert.notEqual((await call(10)).status, 426);
+  assert.deepEqual(Buffer.from(await refused.arrayBuffer()), bytes([2], sized([15, 11, 11, 12, 12])));
+  assert.notEqual((await call(11)).status, 426);
   // The pages of version 2 named none.
   assert.equal((await fetch(`${relay.address}/v1/call`, { method: "POST", body: sized("") })).status, 426);
 });

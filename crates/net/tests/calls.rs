@@ -569,13 +569,13 @@ async fn offering(address: SocketAddr, protocols: &[&str]) -> (String, TlsStream
 #[tokio::test]
 async fn a_later_caller_gets_the_version_in_common_or_else_is_told_the_nodes() {
     let node = Running::on(own_address());
-    let (agreed, _) = offering(node.address, &["lanternfold/11", "lanternfold/10", "lanternfold/versions"]).await;
-    assert_eq!(agreed, "lanternfold/10");
+    let (agreed, _) = offering(node.address, &["lanternfold/12", "lanternfold/11", "lanternfold/versions"]).await;
+    assert_eq!(agreed, "lanternfold/11");
 
     let (agreed, mut stream) =
-        offering(node.address, &["lanternfold/12", "lanternfold/11", "lanternfold/versions"]).await;
-    stream.write_all(&[11, 12]).await.unwrap();
-    assert_eq!((&*agreed, stream.read_u16().await.unwrap().to_be_bytes()), ("lanternfold/versions", [10, 10]));
+        offering(node.address, &["lanternfold/13", "lanternfold/12", "lanternfold/versions"]).await;
+    stream.write_all(&[12, 13]).await.unwrap();
+    assert_eq!((&*agreed, stream.read_u16().await.unwrap().to_be_bytes()), ("lanternfold/versions", [11, 11]));
     assert!(next_frame(&mut stream).await.is_err());
 }
 
@@ -601,7 +601,7 @@ async fn a_call_to_a_node_with_no_version_in_common_says_who_must_upgrade() {
         let refusal = held_call(&peer(listener.local_addr().unwrap(), NODE));
         let mut stream = TlsAcceptor::from(Arc::new(config)).accept(listener.accept().await.unwrap().0).await.unwrap();
         stream.write_all(&versions).await.unwrap();
-        assert_eq!(stream.read_u16().await.unwrap().to_be_bytes(), [10, 10]);
+        assert_eq!(stream.read_u16().await.unwrap().to_be_bytes(), [11, 11]);
         assert!(refusal.await.unwrap().unwrap_err().to_string().ends_with(who));
     }
 }

@@ -33,7 +33,7 @@ pub struct Incompatible {
 impl Versions {
     /// Of the frames and messages. Operators can upgrade in turn between two releases that share one.
     pub fn wire() -> Self {
-        Self::only(10)
+        Self::only(11)
     }
 
     /// Of a server's files. It reads them all, and writes the newest.

@@ -164,7 +164,7 @@ pub const UNPADDED_KEYS: &str = "unpadded-keys";
 /// Ranking takes 4 ms for each result, which is far more than its pause allows for.
 pub const SLOW_RANKING: &str = "slow-ranking";
 
-/// No bug: the program acts as a later release might. It adds wire version 11 and folder format 6, which differ from ours.
+/// No bug: the program acts as a later release might. It adds wire version 12 and folder format 6, which differ from ours.
 pub const NEXT_RELEASE: &str = "next-release";
-/// No bug: the program has dropped wire version 10.
+/// No bug: the program has dropped wire version 11.
 pub const RELEASE_AFTER_NEXT: &str = "release-after-next";

@@ -104,7 +104,7 @@ async fn main() -> Result<()> {
     let tenant = read_toml::<NodeKeys>(&folder.path().join("library/tenant.toml"))?.signing;
     let roster = library.reader()?.roster.open(&tenant.public())?;
     let (relay, pid) = (&roster.relays[0], library.node(Role::Relay, 0)?.pid);
-    let url = roster.web.fronts[&relay.key].replace("http:", "https:") + "/v1/call?wire=10";
+    let url = roster.web.fronts[&relay.key].replace("http:", "https:") + "/v1/call?wire=11";
 
     let http = || reqwest::Client::builder().no_proxy().timeout(4 * POLL).tls_certs_only([certificate.clone()]);
     let (host, counts, empty) = (http().http1_only().build()?, Arc::<Counts>::default(), resident_bytes(pid)?);

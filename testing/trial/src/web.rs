@@ -116,7 +116,7 @@ impl Front {
         let length = |part: &[u8]| (part.len() as u32).to_le_bytes();
         let body = [&length(&self.pass), &self.pass[..], &length(&request), &request].concat();
         let (mut response, mut body) =
-            (http.post(format!("{}/v1/call?wire=10", self.origin)).body(body).send().await?, Vec::new());
+            (http.post(format!("{}/v1/call?wire=11", self.origin)).body(body).send().await?, Vec::new());
         self.calls.note_heard();
         while let Some(chunk) = response.chunk().await? {
             self.calls.note_heard();

@@ -85,11 +85,11 @@ fn sized(part: &[u8]) -> Vec<u8> {
 }
 
 fn head(length: usize) -> Vec<u8> {
-    format!("POST /v1/call?wire=10 HTTP/1.1\r\nhost: front\r\ncontent-length: {length}\r\n\r\n").into()
+    format!("POST /v1/call?wire=11 HTTP/1.1\r\nhost: front\r\ncontent-length: {length}\r\n\r\n").into()
 }
 
 async fn post(http: &Client, origin: &str, body: Vec<u8>) -> Outcome {
-    let response = http.post(format!("{origin}/v1/call?wire=10")).body(body).send().await.unwrap();
+    let response = http.post(format!("{origin}/v1/call?wire=11")).body(body).send().await.unwrap();
     let (status, body) = (response.status().as_u16(), response.bytes().await.unwrap());
     let (kind, rest) = body[body.iter().position(|&byte| byte != 0).unwrap()..].split_first().unwrap();
     assert_eq!(rest, sized(&rest[4..]));
@@ -139,7 +139,7 @@ async fn a_busy_relay_shows_signs_of_life_before_its_outcome() {
         server.signal(Signal::STOP).unwrap();
     }
     let relay = tenancy.node(Role::Relay);
-    let call = plain().post(format!("http://{}/v1/call?wire=10", tenancy.front(relay)));
+    let call = plain().post(format!("http://{}/v1/call?wire=11", tenancy.front(relay)));
     let mut response =
         call.body(tenancy.body(&tenancy.caller(Role::Reader), relay, Pin::new([0; 16]))).send().await.unwrap();
     assert_eq!(response.chunk().await.unwrap().unwrap()[0], 0);
@@ -305,7 +305,7 @@ async fn large_replies_that_are_never_read_do_not_pile_up_and_are_given_up() {
     let attack = async |tenancy: &Tenancy, node: &Node| {
         let (reader, blob) = (tenancy.caller(Role::Reader), tenancy.large_blob().await);
         let (call, url) =
-            (tenancy.body(&reader, node, blob), format!("http://{}/v1/call?wire=10", tenancy.front(node)));
+            (tenancy.body(&reader, node, blob), format!("http://{}/v1/call?wire=11", tenancy.front(node)));
         assert!(tenancy.post(node, call.clone()).await.1.unwrap().len() > 600_000);
         let mut unread = Vec::new();
         for _ in 0..8 {
@@ -359,7 +359,7 @@ fn calls_without_bodies(headers: usize) -> Vec<u8> {
     let frame = |kind: u8, flags: u8, stream: u32, body: &[u8]| {
         [&(body.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), body].concat()
     };
-    let mut block = b"\x83\x86\x04\x10/v1/call?wire=10".to_vec();
+    let mut block = b"\x83\x86\x04\x10/v1/call?wire=11".to_vec();
     for number in 0..headers {
         block.extend([0, 2, b'a' + (number / 26) as u8, b'a' + (number % 26) as u8, 0]);
     }

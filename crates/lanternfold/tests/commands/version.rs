@@ -36,6 +36,6 @@ fn the_build_is_named_after_its_commit_with_git_or_without() {
 fn the_version_names_the_build_and_what_it_speaks() {
     let output = Command::new(env!("CARGO_BIN_EXE_lanternfold")).arg("--version").output().unwrap();
     let expected =
-        format!("lanternfold {}\nwire version 10, server's folder 5, library format 4\n", lanternfold_node::BUILD);
+        format!("lanternfold {}\nwire version 11, server's folder 5, library format 4\n", lanternfold_node::BUILD);
     assert_eq!(String::from_utf8(output.stdout).unwrap(), expected);
 }

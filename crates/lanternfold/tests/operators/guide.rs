@@ -272,7 +272,7 @@ fn the_metrics_that_the_guide_and_the_alerts_name_exist_and_follow_what_happens(
     for name in words.filter(|word| word.starts_with("lanternfold_") && !is_a_relays(word)) {
         assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "there is no {name}");
     }
-    assert!(metrics.contains(&format!("lanternfold_build_info{{build=\"{}\",wire=\"10\"", lanternfold_node::BUILD)));
+    assert!(metrics.contains(&format!("lanternfold_build_info{{build=\"{}\",wire=\"11\"", lanternfold_node::BUILD)));
     assert!(!metrics.contains("iqbal") && !metrics.contains("ada"));
 
     // Alone, a server cannot learn the newest head.

@@ -69,7 +69,7 @@ fn every_operator_upgrades_in_turn_and_goes_back_with_no_failed_retrieval_or_wri
     let started = Instant::now();
     shell.follow("Upgrade");
     println!("upgraded in {:?}", started.elapsed());
-    assert_eq!(nodes_with(&mut shell, "10-11 the next release"), 43);
+    assert_eq!(nodes_with(&mut shell, "11-12 the next release"), 43);
 
     // The folders are now ones that the old program must leave alone.
     shell.run("stop server-0; cp -a server-0/data before-refusal");
@@ -83,7 +83,7 @@ fn every_operator_upgrades_in_turn_and_goes_back_with_no_failed_retrieval_or_wri
     let started = Instant::now();
     shell.follow("Go back");
     println!("went back in {:?}", started.elapsed());
-    assert_eq!(nodes_with(&mut shell, &format!("10    {}", lanternfold_node::BUILD)), 43);
+    assert_eq!(nodes_with(&mut shell, &format!("11    {}", lanternfold_node::BUILD)), 43);
     assert_eq!(shell.run(formats).trim(), "5");
     assert_ne!(shell.run("find server-39/data -name 'piece-*' -links 2"), "", "going back fetched everything anew");
 
@@ -102,12 +102,12 @@ fn every_operator_upgrades_in_turn_and_goes_back_with_no_failed_retrieval_or_wri
 fn releases_with_no_version_in_common_say_who_must_upgrade() {
     let mut shell = Shell::with_library();
     install(&mut shell, RELEASE_AFTER_NEXT);
-    let operator = "the node speaks wire version 10 and its caller 11-12, so the node's operator must upgrade";
+    let operator = "the node speaks wire version 11 and its caller 12-13, so the node's operator must upgrade";
     for command in ["get iqbal.txt", "get --direct iqbal.txt", "put cases", "status"] {
         shell.prints(&format!("$NEW/lanternfold --profile clerk.toml {command} || true"), operator);
     }
 
-    let caller = "the node speaks wire version 11-12 and its caller 10, so the caller must upgrade";
+    let caller = "the node speaks wire version 12-13 and its caller 11, so the caller must upgrade";
     shell.run(
         "stop server-5; PATH=$NEW:$PATH start server-5; until grep -q 'must upgrade' server-5/log; do sleep 0.1; done",
     );
