@@ -3,7 +3,7 @@
 **Fixed.** Found by a tester of the operators' tools, in a review made within the project, apart from the code, on real processes.
 An upgrade by the guide from `91614a8` stopped all writes and then all reads. Both programs had wire version 3, could not read each other's `Status`, and called it damaged. Nothing was lost.
 
-**Cause.** Our own fixes added a field to `Status` and one to `Held`. We noted that in the changelog, and left the number, against the rule of [bug 42](../README.md#bugs).
+**Cause.** Our own fixes added a field to `Status` and one to `Held`. We noted that in the changelog, and left the number, against the rule of [bug 42](bug-42-formats-under-the-same-numbers.md).
 
 **Fix.** The wire version is 4. The two programs now refuse each other, and say which must upgrade. Version 3 is not kept, since it was never released, and the new fields guard against lost writes.
 

@@ -6,7 +6,7 @@
 With all 40 disks filled by another file, `revoke` ended with 4, and the revoked admin could still `get` and `export`. The revocation took hold once there was room.
 Meanwhile `status` said that retrievals were refused, though they worked.
 
-**Cause.** A server adopts a roster only once it is stored, since the tenant relies on what it has said under one, also after a restart ([bug 540](../README.md#bugs)). And `status` counted a server that its disk blocks as one that answers nothing.
+**Cause.** A server adopts a roster only once it is stored, since the tenant relies on what it has said under one, also after a restart ([bug 540](bug-540-a-full-disk-kept-out-a-roster.md)). And `status` counted a server that its disk blocks as one that answers nothing.
 
 **The fix.** A server keeps in memory the newest roster that it could not store, and denies the callers whose keys that revokes, or whose credentials it no longer honours. It does not claim that version or pass it on, so `revoke` still ends with 4.
 To the rest of the library that is no more than a cut link. It is not done to servers, which take a denial to mean that a roster without them is stored.

@@ -36,6 +36,7 @@ mod roster_fetch;
 mod route;
 mod search_sets;
 mod seats;
+mod sending;
 mod sightings;
 mod spooling;
 mod status;

@@ -17,8 +17,8 @@ use lanternfold_protocol::{Peer, fresh};
 use parking_lot::Mutex;
 
 use super::NetworkHalf;
-use super::relays::IN_TURN;
 use super::route::Route;
+use super::seats::IN_TURN;
 
 impl NetworkHalf {
     /// Resolves once a write quorum of the servers have signed, with a route that has shown enough of them to decode from.

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use lanternfold_protocol::runtime::Instant;
 
-use super::relays::IN_TURN;
-
+/// So many relays are taken in turn. With more, a reader would seldom find a connection open.
+pub const IN_TURN: usize = 3;
 /// Each move costs a connection and parking anew. So between two retrievals the pauses after them grow.
 const PAUSE_SECONDS: [u64; 5] = [2, 8, 30, 120, 600];
 
