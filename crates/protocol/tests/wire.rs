@@ -1,7 +1,9 @@
 //! The bytes on the wire. A change that fails these needs a new wire version: see `Versions::wire`.
 
 use bytes::Bytes;
-use lanternfold_protocol::catalog::{Change, Details, Head, Name, Packed, SnapshotId, WriteId};
+use lanternfold_protocol::catalog::{
+    Change, Destination, Details, Head, Name, NameTag, Packed, Portion, SnapshotId, WriteId,
+};
 use lanternfold_protocol::messages::*;
 use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Digest, HistoryId, PublicKey, Role, Seen, Voucher};
@@ -42,6 +44,8 @@ fn requests_keep_their_bytes() {
         Warrant { round: 2, stamps: vec![Stamp { ms: 300, tag: [0xee; 16] }], autograph: Some(autograph.into()) };
     let widths = [6, 3].into_iter().collect();
     let ask = Ask { finished: vec![[0xee; 16]], ..Ask::new(head, "abc".into(), "de".into(), 128, widths) };
+    let to = Destination { name: Name::new("b").unwrap(), overwrites: true, is_one_of_many: false };
+    let portion = Portion { has_standing: true, versions: vec![300], marks: vec![NameTag::of_entry(7)] };
     let known: [(Request, &str); _] = [
         (GetStatus.into(), "00"),
         (GetRoster::newer_than(2).into(), "01 02 00"),
@@ -64,6 +68,9 @@ fn requests_keep_their_bytes() {
             "0b dd*16 09 02 c3a9 00 00 00 01 07 ee*8 00*3",
         ),
         (write(Change::Describe(Details::default())).into(), "0b dd*16 09 02 c3a9 02 00 00 00 00 00*3"),
+        (write(Change::Move(to)).into(), "0b dd*16 09 02 c3a9 08 01 62 01 00 00 00 00 00*3"),
+        (write(Change::RestoreMoved(300)).into(), "0b dd*16 09 02 c3a9 09 ac02 00 00 00 00*3"),
+        (write(Change::PurgePart(portion)).into(), "0b dd*16 09 02 c3a9 0a 01 01 ac02 01 00*15 07 00 00 00 00*3"),
         (GetNews { after: 9, parked: Some([0xdd; 16]) }.into(), "12 09 01 dd*16"),
         (
             Prepare { id: [0xdd; 16], sealed: vec!["abc".into()], warm_up: true, look_up: vec!["d".into()] }.into(),
@@ -95,6 +102,7 @@ fn replies_and_refusals_keep_their_bytes() {
     assert_eq!(encode(&Refusal::Denied("no".into())), bytes("03 02 6e6f"));
     assert_eq!(encode(&Refusal::Busy), bytes("05"));
     assert_eq!(encode(&(Refusal::TimedOut, Refusal::OtherLibrarian)), bytes("10 11"));
+    assert_eq!(encode(&(Refusal::NoDestination, Refusal::Taken)), bytes("1a 1c"));
     let mismatch = Incompatible { node: Versions { oldest: 3, newest: 4 }, caller: Versions::only(2) };
     assert_eq!(encode(&Refusal::Incompatible(mismatch)), bytes("0f 03 04 02 02"));
     let expired = Refusal::Expired(decode(&bytes(HEAD)).unwrap());

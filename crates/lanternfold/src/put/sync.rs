@@ -221,6 +221,12 @@ impl Sync {
             storing.run(session, uploads, now, remarks)?
         };
         changes.withdrawn.iter().try_for_each(|name| last.note_bytes(name.as_str(), 0))?;
+        // Any that is new here may be where one of those was moved to.
+        for listed in gone.iter().filter(|_| !changes.withdrawn.is_empty()) {
+            if !last.was_found(listed.name) {
+                last.note_bytes(listed.name, 0)?;
+            }
+        }
         if changes.failures.is_empty() {
             last.end_the_first();
         }

@@ -42,6 +42,12 @@ fn log(user: &User, arguments: &str) -> Vec<String> {
     run(user, "admin", &format!("log {arguments}")).lines().into_iter().map(words).collect()
 }
 
+fn catalog(user: &User) -> lanternfold_client::Catalog {
+    let profile = lanternfold_client::Profile::load(user.library("admin.toml")).unwrap();
+    let client = lanternfold_client::Client::open(&profile, lanternfold_client::Options::forgetful()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(client.admin().catalog(None)).unwrap()
+}
+
 /// The bytes of every document and version.
 fn exported(user: &User, folder: &str) -> BTreeSet<Vec<u8>> {
     run(user, "admin", &format!("export {folder}")).succeeds();
@@ -118,12 +124,8 @@ fn a_move_between_collections_takes_a_writer_of_both_and_leaves_no_key_and_no_wo
     let (draft, scan) = (pdf("A draft", 2 * SLOT), pdf("The landlord retaliated", 20 * SLOT));
     [&draft, &scan].iter().for_each(|bytes| put(&user, "writer-A", "scan.pdf --everybody", bytes));
     run(&user, "admin", "index").succeeds();
-    let rows = || {
-        let profile = lanternfold_client::Profile::load(user.library("admin.toml")).unwrap();
-        let client = lanternfold_client::Client::open(&profile, lanternfold_client::Options::forgetful()).unwrap();
-        let catalog = tokio::runtime::Runtime::new().unwrap().block_on(client.admin().catalog(None)).unwrap();
-        BTreeSet::from_iter(catalog.wide().iter().map(|(_, row)| (row.lodgers[0].stub, row.roots.clone())))
-    };
+    let rows =
+        || BTreeSet::from_iter(catalog(&user).wide().iter().map(|(_, row)| (row.lodgers[0].stub, row.roots.clone())));
     let before = rows();
     run(&user, "writer-A", "mv scan.pdf x.pdf").fails(2, &["--everybody"]);
     run(&user, "writer-A", "mv scan.pdf x.pdf --everybody").succeeds();
@@ -279,4 +281,31 @@ fn a_sync_moves_a_renamed_folder_and_undoes_no_deletion_move_or_correction_on_an
     assert_eq!(user.sync(&["--delete", "--overwrite"]), [1, 2, 1, 8]);
     user.write("in/new/0", "Another.");
     assert_eq!(user.sync(&[]), [1, 0, 0, 11]);
+}
+
+#[test]
+fn a_sync_deletes_no_document_that_somebody_has_moved_while_its_file_was_edited() {
+    let user = library(&["--servers", "10"]);
+    (0..4).for_each(|nth| user.write(&format!("in/{nth}"), format!("Text {nth}.")));
+    user.sync(&[]);
+    run(&user, "writer", "mv 3 filed").succeeds();
+    user.write("in/3", "Edited meanwhile.");
+    user.run(&["sync", "in", "--delete"]).fails(4, &["\"3\" was deleted or moved", "\"filed\" was changed"]);
+    fs::remove_file(user.path("in/3")).unwrap();
+    user.run(&["sync", "in", "--delete"]).fails(4, &["\"filed\" was changed"]);
+    assert_eq!(get(&user, "filed"), b"Text 3.");
+    user.write("in/filed", "Text 3.");
+    assert_eq!(user.sync(&["--delete"]), [0, 0, 0, 4]);
+}
+
+#[test]
+fn a_purge_leaves_no_row_of_a_long_document_that_left_a_name_with_many_versions() {
+    let user = library(&["--servers", "10"]);
+    (0..34).for_each(|nth| put(&user, "writer", "scan", format!("Scan {nth}.")));
+    run(&user, "writer", "rm scan").succeeds();
+    put(&user, "writer", "scan", random_bytes(3 * SLOT));
+    run(&user, "writer", "mv scan filed").succeeds();
+    run(&user, "admin", "purge filed").succeeds();
+    let left = catalog(&user);
+    assert_eq!((left.wide().iter().count(), left.archive().versions().count()), (0, 34));
 }

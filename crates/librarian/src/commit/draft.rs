@@ -29,6 +29,7 @@ use crate::{checkpoints, text_index, wide};
 const STRIPES_IN_A_COMMIT: usize = 24;
 /// Each may take the reading of a volume.
 const MOST_VERSIONS_COMPARED: usize = 32;
+const MOST_VOLUMES_COMPARED: usize = 32;
 /// Half of the tags that a manifest may list.
 const MOST_PURGED: usize = 2048;
 
@@ -298,13 +299,17 @@ impl<'a> Draft<'a> {
         let catalog = &self.parent.seating.catalog;
         let (archive, own) = (catalog.archive(), catalog.wide().standing(self.keyring.tag(name)));
         let entries = Vec::from_iter(archive.versions().filter(|kept| kept.tag == tag).map(|kept| kept.entry));
-        if entries.len() > MOST_VERSIONS_COMPARED {
-            return entries.last().copied();
-        }
-        for entry in entries.into_iter().rev() {
-            let version =
-                self.archivist.fetch(self.members, &self.keyring, archive, [entry].into()).await.remove(&entry);
-            if !matches!(version, Some(Ok(put)) if put.long().map(|long| long.lodger) != own) {
+        let of_one_volume =
+            entries.chunk_by(|&one, &other| archive.holder_of(one).is_some_and(|it| it.has_version(other)));
+        for (nth, entries) in of_one_volume.rev().enumerate() {
+            if nth == MOST_VOLUMES_COMPARED {
+                return entries.last().copied();
+            }
+            let wanted = entries.iter().copied().collect();
+            let versions = self.archivist.fetch(self.members, &self.keyring, archive, wanted).await;
+            let lies_apart =
+                |entry: &u64| matches!(versions.get(entry), Some(Ok(put)) if put.long().map(|long| long.lodger) != own);
+            if let Some(&entry) = entries.iter().rfind(|entry| !lies_apart(entry)) {
                 return Some(entry);
             }
         }

@@ -313,7 +313,8 @@ impl NameTag {
         Self(u128::from(entry).to_be_bytes())
     }
 
-    fn entry(self) -> Option<u64> {
+    /// The entry that it is [of](Self::of_entry), unless it is a name's.
+    pub fn entry(self) -> Option<u64> {
         u64::try_from(u128::from_be_bytes(self.0)).ok()
     }
 

@@ -27,7 +27,11 @@ pub struct Trail {
     last_kept: BTreeMap<NameTag, u64>,
     /// And the oldest.
     first_kept: BTreeMap<NameTag, u64>,
-    /// Those of them that have no document, and whose last version cannot be read. Their names are yet to be found.
+    /// Every one of those entries.
+    kept: BTreeSet<(NameTag, u64)>,
+    /// The names and serials of the places whose bytes were seen to become one of those versions.
+    restorable: BTreeSet<(NameTag, u64)>,
+    /// The names that have versions but no document, and whose last version cannot be read. Their names are yet to be found.
     unnamed: BTreeSet<NameTag>,
     /// The ones that were found, with those entries.
     pub deleted: BTreeMap<Name, u64>,
@@ -99,6 +103,8 @@ impl Trail {
             lodgers: names.iter().filter_map(|name| Some((name.clone(), long(name)?.lodger?))).collect(),
             last_kept,
             first_kept: archive.versions().rev().map(|kept| (kept.tag, kept.entry)).collect(),
+            kept: archive.versions().map(|kept| (kept.tag, kept.entry)).collect(),
+            restorable: BTreeSet::new(),
             ever_purged: archive.purge_marks().collect(),
             unnamed,
             deleted: BTreeMap::new(),
@@ -157,8 +163,14 @@ impl Trail {
             moved = changed.iter().filter(|name| self.serials.contains_key(name)).collect();
             let beside = manifest.stripes.iter().filter_map(|(number, _)| by_stripe.get(&(*number as usize)));
             let touched = BTreeSet::from_iter(beside.flatten().chain(&moved));
-            places.extend(touched.into_iter().filter_map(|name| Place::of(scheme, &catalog, name)));
+            let before = Vec::from_iter(touched.into_iter().filter_map(|name| Place::of(scheme, &catalog, name)));
             catalog.apply(manifest)?;
+            for place in before {
+                let (tag, end) = (place.tag(), catalog.archive().log.entries);
+                let next = self.kept.range((tag, place.entries + 1)..).next();
+                self.restorable.extend(next.filter(|&&next| next <= (tag, end)).map(|_| (tag, place.serial)));
+                places.push(place);
+            }
             if !manifest.archive.purged.is_empty() {
                 purge(&mut places, &manifest.archive.purged.iter().copied().collect());
             }
@@ -169,8 +181,13 @@ impl Trail {
         purge(&mut places, &self.purged);
         self.note_purges(manifests);
         self.has_a_gap |= ends_in_a_gap;
+        // A purge of single versions does not say of which name they were, and lists its own entry.
+        let last_of_parts = self.purged.iter().map_while(|tag| tag.entry()).last().unwrap_or(0);
         places.retain(|place| {
-            !self.has_a_gap || self.is_current(place) || self.twin(place).is_some() || self.was_only_replaced(place)
+            let is_spared = place.entries >= last_of_parts || self.restorable.contains(&(place.tag(), place.serial));
+            self.is_current(place)
+                || self.twin(place).is_some()
+                || is_spared && (!self.has_a_gap || self.was_only_replaced(place))
         });
         for place in places.into_iter().rev() {
             self.places.entry(place.version.name.clone()).or_default().push(place);
@@ -285,6 +302,36 @@ mod tests {
         trail.follow(start, &manifests, false).unwrap();
         let places = trail.places.values().flatten();
         assert_eq!(Vec::from_iter(places.map(|place| trail.is_current(place))), [true, false]);
+    }
+
+    #[test]
+    fn a_version_that_was_purged_by_itself_stays_out_and_one_that_is_still_kept_is_found() {
+        let (scheme, name) = (Scheme::default(), Name::new("scan").unwrap());
+        let entry = Entry { slot: scheme.slot(0, 0), stored: 1, length: 1, slots: 1, is_text: false };
+        let documents = BTreeMap::from([(name.clone(), (entry, Details::default()))]);
+        let stripe = Stripe { width: 256, digest: Digest::default(), root: Digest::default() };
+        let start = Catalog::founding(Keyring::from_seed([0; 32], &[]).into(), documents, vec![stripe]);
+        let (mut newest, mut manifests) = (start.clone(), Vec::new());
+        // Entries 1 and 2 replace it, and entry 3 purges what the second displaced.
+        for number in 1..=3 {
+            let mut archive = ArchiveChanges { page: Some((1, Digest::default())), ..Default::default() };
+            let mut outcomes = BTreeMap::new();
+            if number == 3 {
+                archive.purged = [2, 3].map(NameTag::of_entry).into();
+            } else {
+                let added = vec![KeptVersion { entry: number, tag: NameTag::of(start.keyring(), &name, false) }];
+                let with = Some(Coded { bytes: 1, root: Digest([number as u8; 32]) });
+                archive.splices =
+                    vec![Splice { shelf: Shelf::Versions, at: number as u32 - 1, replaces: 0, with, added }];
+                outcomes.insert(name.clone(), Outcome::Overwritten(entry, Details::default()));
+            }
+            let manifest = Manifest::new(Commit { stripe_count: 1, archive, ..newest.commit_of(&outcomes).unwrap() });
+            newest.apply(&manifest).unwrap();
+            manifests.push(Arc::new(manifest));
+        }
+        let mut trail = Trail::new(scheme, &newest, Sought { names: [name.clone()].into(), ..Sought::default() });
+        trail.follow(start, &manifests, false).unwrap();
+        assert_eq!(Vec::from_iter(trail.places[&name].iter().map(|place| place.entries)), [0]);
     }
 
     /// Whether a document is taken from copies that were made at entry 2. It has changed since, in unknown commits.
