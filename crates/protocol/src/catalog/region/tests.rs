@@ -22,6 +22,7 @@ enum Author {
     Earlier,
     Librarian,
     Thief,
+    ThiefWhoDeals,
 }
 
 struct Library {
@@ -72,10 +73,12 @@ impl Library {
         match author {
             Author::Earlier => commit.block_stripe_count = self.stripes_of(Region::Blocks).len() as u32,
             Author::Librarian => commit.placing = self.index.placing_for(&commit, &dealt),
-            Author::Thief => {
+            Author::Thief | Author::ThiefWhoDeals => {
+                let regions = if matches!(author, Author::Thief) { 2 } else { Region::ALL.len() };
                 let mut any = || self.rng.random_range(0..2 * commit.stripe_count + 2);
-                let change = |_| (Region::ALL[any() as usize % 2], any(), Some(any()).filter(|it| it % 5 > 0));
-                commit.placing = Some(Placing { changes: (0..30).map(change).collect(), sizes: vec![any(), any()] });
+                let change = |_| (Region::ALL[any() as usize % regions], any(), Some(any()).filter(|it| it % 5 > 0));
+                let changes = (0..30).map(change).collect();
+                commit.placing = Some(Placing { changes, sizes: (0..regions).map(|_| any()).collect() });
             }
         }
         let manifest = Manifest::parse(Manifest::new(commit).bytes().clone()).unwrap();
@@ -248,6 +251,30 @@ fn a_stripe_is_dealt_as_it_was_last_written_and_after_a_thief_every_stripe_of_bl
         library.commit(Author::Thief, BTreeMap::new());
         library.commit(Author::Librarian, BTreeMap::new());
         library.model.values_mut().for_each(|region| *region = Region::Blocks.min(*region));
+        library.check_regions();
+        for (id, numbering) in &library.past {
+            assert_eq!(*library.index.numbering_at(*id).unwrap().unwrap(), *numbering);
+        }
+    }
+}
+
+/// Which blocks are dealt is known from the placings alone, so that much of a thief's work stays.
+#[test]
+fn after_a_thief_who_deals_the_documents_are_mended_and_each_stripe_of_blocks_has_one_place() {
+    for seed in 0..40 {
+        let mut library = Library::new(seed);
+        for region in Region::ALL.repeat(4) {
+            library.commit(Author::ThiefWhoDeals, BTreeMap::new());
+            assert!(library.index.of_hands(&library.scheme, library.index.id()).unwrap().is_some());
+            let written = library.draw(region, 3, 9);
+            library.commit(Author::Librarian, written);
+            let dealt = library.numbering().of(Region::Dealt).to_vec();
+            for (stripe, region) in library.model.iter_mut().filter(|(_, region)| **region != Region::Documents) {
+                *region = if dealt.contains(&Some(*stripe)) { Region::Dealt } else { Region::Blocks };
+            }
+            library.check_regions();
+        }
+        library.settle();
         library.check_regions();
         for (id, numbering) in &library.past {
             assert_eq!(*library.index.numbering_at(*id).unwrap().unwrap(), *numbering);
