@@ -17,7 +17,10 @@ A relay works out what each way of asking would cost, in seconds, and takes the 
 | Its bytes | One more sum from every server must save `traffic_price` times the median server's wait, and 8 ms. |
 | A full link | The server says how long it had the query. The rest, beyond the least round trip, is put down to the sums. So a jam makes sums dearer, both at first and when more are fetched. |
 
-All of it follows from times and loads. A server that lies about its toll or its time can get itself left out, as it could by being slow.
+All of it follows from times and loads. At first we believed that a liar could only get itself left out. A review made within the project showed otherwise, with [scripted servers](../../crates/net/tests/answers.rs).
+Four that claimed a load of a minute were credited with being that much quicker than their word, and so stayed the best while they stalled. Four that claimed a huge toll made sums so dear that a slow server was waited for.
+Either way every read took a second round trip. So a promise now counts for at most twice the time taken, and a toll for at most four waits. The figures below are from before these two bounds.
+Servers are still ranked without their tolls, so a liar just behind the best 32 can make those behind it too dear to ask. That costs bytes.
 
 ## What was compared
 

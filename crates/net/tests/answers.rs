@@ -26,6 +26,8 @@ enum Does {
     Answer(u64),
     /// The same, saying that it is crowded.
     Crowded(u64),
+    /// The same, saying that its wait and its toll are so many milliseconds.
+    Claim(u64, u16, u16),
     /// Answers, but never gives further sums.
     Withhold(u64),
     /// Answers, but says that it no longer has the further sums.
@@ -67,6 +69,11 @@ impl Link for Scripted {
                 Does::Refuse(after, refusal) => {
                     pause(after).await;
                     Err(refusal)
+                }
+                Does::Claim(after, wait_ms, toll_ms) => {
+                    pause(after).await;
+                    let (load, took_ms) = (Load { wait_ms, crowded: false }, after as u16);
+                    Ask::reply(Ok(Answer { sums: self.sums(widths), id: [0; 16], load, took_ms, toll_ms }))
                 }
                 does @ (Does::Answer(after) | Does::Crowded(after) | Does::Withhold(after) | Does::Forget(after)) => {
                     pause(after).await;
@@ -169,6 +176,28 @@ async fn with_six_down_a_server_that_is_always_slow_is_spared_its_scans() {
     let script: Script = |share, _| match share {
         ..6 => Does::Dead,
         6 => Does::Answer(200),
+        _ => Does::Answer(100),
+    };
+    assert_eq!(last_of(4, script).await, Ok(Cost { scans: 33, sums: 99, milliseconds: 100 }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn servers_that_overstate_their_load_and_then_stall_are_left_out() {
+    let script: Script = |share, before| match (share, before) {
+        (..4, 0) => Does::Claim(10, 60_000, 0),
+        (..4, _) => Does::Claim(3000, 60_000, 0),
+        _ => Does::Answer(100),
+    };
+    let cost = last_of(30, script).await.unwrap();
+    assert!(cost.scans <= 36 && cost.milliseconds == 100, "{cost:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_toll_keeps_no_slow_server_in_the_plan() {
+    let script: Script = |share, _| match share {
+        ..6 => Does::Dead,
+        6 => Does::Answer(200),
+        7..11 => Does::Claim(100, 100, u16::MAX),
         _ => Does::Answer(100),
     };
     assert_eq!(last_of(4, script).await, Ok(Cost { scans: 33, sums: 99, milliseconds: 100 }));

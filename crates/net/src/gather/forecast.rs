@@ -13,6 +13,8 @@ use lanternfold_protocol::timing::BEAT;
 const ANSWERS_FOR_A_SPREAD: f32 = 32.0;
 /// Near its limit a batch grows without end, and a query costs the others so many times what the server has worked out.
 const NEAR_THE_LIMIT: f32 = 4.0;
+/// A full batch gives a toll of so many waits. No more is believed.
+const HIGHEST_TOLL: f32 = 4.0;
 /// No server is taken to be more punctual than this.
 pub const LEAST_SPREAD: f32 = 0.002;
 
@@ -88,7 +90,7 @@ impl Forecaster {
         let (load, fresh) = (seconds(self.load.wait_ms) / (1.0 + age), 1.0 / (1.0 + age / 2.0));
         let (round_trip, [late, squared]) = (self.round_trip.unwrap_or(0.0), self.lateness);
         Forecast {
-            wait: (load + (self.excess + round_trip) * fresh).max(0.0),
+            wait: (load + self.excess * fresh).max(0.0) + round_trip * fresh,
             each_sum: self.each_sum * fresh,
             // Exact if lateness is exponential, however seldom an answer is late. Rare long stalls weigh most.
             spread: fresh * squared / (2.0 * late + LEAST_SPREAD),
@@ -108,14 +110,14 @@ impl Forecaster {
         self.note_round_trip(waited - took);
         let sending = waited - took - self.round_trip.unwrap_or(0.0);
         approach(&mut self.each_sum, sending / sums.max(1) as f32, weight);
-        approach(&mut self.excess, took - seconds(promised.unwrap_or(report.load).wait_ms), weight);
-        (self.load, self.toll) = (report.load, report.toll);
+        approach(&mut self.excess, beyond(promised.unwrap_or(report.load), took), weight);
+        (self.load, self.toll) = (report.load, report.toll.min(HIGHEST_TOLL * waited));
     }
 
     /// Of a query that went unanswered we know only that it would have taken longer. Returns whether that is news.
     pub fn note_no_answer(&mut self, promised: Option<Load>, sums: usize, waited: f32, weight: f32) -> bool {
         let link = self.round_trip.unwrap_or(0.0) + self.each_sum * sums as f32;
-        let excess = waited * 1.25 - link - seconds(promised.unwrap_or_default().wait_ms);
+        let excess = beyond(promised.unwrap_or_default(), waited * 1.25 - link);
         let is_news = excess >= self.excess;
         if is_news {
             approach(&mut self.excess, excess, weight);
@@ -129,6 +131,12 @@ impl Forecaster {
         approach(&mut self.lateness[0], late, weight);
         approach(&mut self.lateness[1], late * late, weight);
     }
+}
+
+/// How much longer than `promised` a scan `took`. A promise of over twice that earns no more credit, which would outlast the
+/// promise and hide any stall.
+fn beyond(promised: Load, took: f32) -> f32 {
+    took - seconds(promised.wait_ms).min(2.0 * took.max(0.0))
 }
 
 fn approach(mean: &mut f32, sample: f32, weight: f32) {
