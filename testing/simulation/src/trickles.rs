@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use lanternfold_client::{Class, Client, Options};
 use lanternfold_protocol::messages::Request;
 use lanternfold_protocol::trust::encoding::decode;
@@ -35,6 +35,8 @@ struct Wires {
     clock: Arc<LineClock>,
     received: AtomicU64,
     spoils_folds: AtomicBool,
+    /// How long the next query waits in its relay's queue.
+    queueing: Mutex<Duration>,
     tap: Arc<Wiretap>,
 }
 
@@ -64,6 +66,10 @@ impl Link for Connection {
     async fn call_watched(&self, request: Bytes, progress: &Progress) -> Result<Bytes, Refusal> {
         let (Self(wires, node, link), kind) = (self, decode::<Request>(&request)?);
         wires.tap.note(node, &kind);
+        if let Request::Retrieve(_) = kind {
+            let queueing = std::mem::take(&mut *wires.queueing.lock());
+            OptionFuture::from((!queueing.is_zero()).then(|| sleep(queueing))).await;
+        }
         let (mut reply, arrival) = (link.call(request).await?.to_vec(), wires.clock.begin_arrival());
         for part in reply.chunks(PART_BYTES) {
             for wire in [node.address.as_str(), OWN] {
@@ -100,8 +106,8 @@ impl Wires {
 /// It has read once through each of three relays, on a line of 100 Mbit/s.
 async fn reader(load: &Load) -> (Client, Arc<Wires>) {
     let (profile, network) = load.library.network_of(Role::Reader);
-    let (thin, clock, received, spoils_folds) = Default::default();
-    let wires = Arc::new(Wires { network, thin, clock, received, spoils_folds, tap: Wiretap::start() });
+    let (thin, clock, received, spoils_folds, queueing) = Default::default();
+    let wires = Arc::new(Wires { network, thin, clock, received, spoils_folds, queueing, tap: Wiretap::start() });
     let options = Options { home: 0, ..Options::default() };
     let reader = load.library.open_at_home(&profile, options, Arc::new(OverWires(wires.clone())));
     wires.hold(OWN, 100_000);
@@ -175,6 +181,20 @@ fn a_burst_that_fills_a_line_draws_none() {
         longest_wait(load, &reader, 3, SECOND).await;
         assert!(longest_wait(load, &reader, 12, Duration::ZERO).await > 2 * SECOND);
         assert_eq!(wires.queries(), 3 + 12);
+    });
+}
+
+#[test]
+fn nor_does_a_reply_that_has_waited_in_a_queue_and_then_comes_at_the_lines_rate() {
+    holds_once(full_slots(3), async |load| {
+        let (reader, wires) = reader(load).await;
+        wires.hold(OWN, 10_000);
+        longest_wait(load, &reader, 3, SECOND).await;
+        for tenths in 8..=12 {
+            *wires.queueing.lock() = SECOND * tenths / 10;
+            longest_wait(load, &reader, 4, 3 * SECOND).await;
+        }
+        assert_eq!(wires.queries(), 3 + 5 * 4);
     });
 }
 
