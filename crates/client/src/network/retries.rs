@@ -592,8 +592,11 @@ impl Retries {
             .or(refusals().find(|refusal| matches!(refusal, Refusal::Busy | Refusal::Throttled)));
         let last_word = || {
             use Refusal::*;
-            let is_telling = |why: &&Refusal| {
-                matches!(why, Denied(_) | Malformed | Fork(_) | Incompatible(_) | Behind | FewWhole | TimedOut)
+            // A route that misses servers has taken the credential.
+            let is_admitted = self.attempts.iter().any(Attempt::lacked_servers);
+            let is_telling = |why: &&Refusal| match why {
+                Denied(_) => !is_admitted,
+                _ => matches!(why, Malformed | Fork(_) | Incompatible(_) | Behind | FewWhole | TimedOut),
             };
             match refusals().find(is_telling) {
                 _ if self.attempts.iter().any(Attempt::is_running) => TimedOut,

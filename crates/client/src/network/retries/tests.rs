@@ -218,6 +218,10 @@ fn word_of_an_outage_stands_unless_a_route_shows_enough_servers() {
         (world(&[accuser()], None), r#"0@0 Unavailable("7 are down")@3900"#),
         (refuted(100, 2, world(&[accuser(), accuser(), Answers(6000)], None)), "0@0 2@1500 1@3000 ok@7500"),
         (refuted(100, 0, world(&[accuser()], None)), r#"0@0 0@1510 Unavailable("no relay could be used")@3010"#),
+        (
+            refuted(100, 1, world(&[Refuses(10, Refusal::Denied("expired".into())), accuser()], None)),
+            r#"0@0 1@10 1@1520 Unavailable("no relay could be used")@3020"#,
+        ),
         (refuted(1600, 1, world(&[accuser(), Sends(50, 256)], None)), "0@0 1@2200 ok@7320"),
     ]);
 }
