@@ -35,6 +35,7 @@ On real processes and busy cores, a whole `lanternfold get` took a median of 0.1
 ## Wrong guesses
 
 - **That a roll is over once every route has replied and too few have signed.** Servers that had been starved for 3 s signed one after another, and the fifth of ten confirmed an outage. It is now over only after a step that brought nothing new.
+- **That servers which have not signed within 0.4 s are out.** A first call takes three round trips, so a lone relay's false word stood with a distant reader. A review made within the project found that.
 - **That a relay which reaches as many as decode can serve.** It must also collect a certificate. That takes 32 of 40, but 8 of 10, where 6 decode.
 
 ## What is left

@@ -333,3 +333,25 @@ fn a_read_through_a_split_makes_the_same_calls_at_the_same_moments_however_it_en
         }
     }
 }
+
+/// A first call to a server takes three round trips.
+#[test]
+fn a_distant_reader_waits_for_the_servers_that_its_only_relay_falsely_calls_down() {
+    holds_once(shape(1), async |load| {
+        let reader = Reader::behind(load, false, |_, request, reply| {
+            let lie = move |reply: Result<bytes::Bytes, Refusal>, kind| match kind {
+                "Retrieve" => Err(Refusal::Unavailable("4 servers are down".into())),
+                "CallRoll" => {
+                    let mut roll: Roll = decode(&reply?)?;
+                    roll.signatures.truncate(12);
+                    CallRoll::reply(Ok(roll))
+                }
+                _ => reply,
+            };
+            let (kind, round_trip) = (request.name(), SECOND * 3 / 10);
+            let wait = if kind == "SignRoll" { 3 * round_trip } else { round_trip };
+            reply.then(move |reply| sleep(wait).map(move |()| lie(reply, kind))).boxed()
+        });
+        reader.gets_within(load, REFUSAL_DUE).await;
+    });
+}

@@ -52,11 +52,14 @@ impl NetworkHalf {
         let (mut best, mut signed_before, mut is_final) = (None, 0, false);
         // Others see the reader only if its own relays do not settle it at once, and of the servers only those that are missed.
         let mut step_ends = clock.now() + if asking.is_empty() { Duration::ZERO } else { OUTAGE_CHECK_LIMIT };
+        let mut servers_due = Duration::ZERO;
         loop {
             for route in asking.drain(..) {
                 match &route {
                     Route::Relay(relay) => calls.push(ask(relay.clone(), Duration::ZERO)),
                     Route::Direct => {
+                        // A pin's patience is two round trips, and a first call takes three.
+                        servers_due = clock.now() + clock.time_for_a_first_call().max(self.relays.patience() * 3 / 2);
                         calls.extend((0..scheme.servers).filter(|at| !signed.contains(at)).map(ask_server))
                     }
                 }
@@ -65,8 +68,8 @@ impl NetworkHalf {
             let next = async { if calls.is_empty() { pending().await } else { calls.select_next_some().await } };
             match clock.within(step_ends.saturating_sub(clock.now()), next).await {
                 None => {
-                    // A server that is out says nothing, so the servers have had their say after one step.
-                    unheard.retain(|route| route.relay().is_some());
+                    // A server that is out says nothing, so the servers have had their say once they could have.
+                    unheard.retain(|route| route.relay().is_some() || clock.now() < servers_due);
                     is_final = unheard.is_empty() && later.is_empty() && signed_before == signed.len();
                     signed_before = signed.len();
                     (asking, step_ends) = (std::mem::take(&mut later), clock.now() + OUTAGE_CHECK_LIMIT);
