@@ -57,5 +57,5 @@ A client that has chosen a collection puts every name into it. So `purge --colle
 - After a declared loss, the purge of a name that other documents have had is reported and not repeated.
 - A commit does not say of which name a single purged version was. So old copies yield a replaced version from before such a purge only if the commits show that it is still kept, and a purge among commits that are no longer known goes unseen. Nor are they searched under former names.
 - A move reads at most 32 volumes to learn whether an earlier version lies in the document's row. In doubt the row stays for as long as that version does.
-- A document's past is what the log joins up. So it takes in whatever `sync` paired by its bytes, and the collections that it has left. The undoing of a thief does not follow other people's moves.
+- A document's past is what the log joins up. So it takes in whatever `sync` paired by its bytes. The undoing of a thief does not follow other people's moves.
 - The page moves one document at a time.

@@ -172,7 +172,13 @@ async fn restore_one(client: &Client, session: &Session, name: Name, before: Opt
                 && one.write.name != name
             {
                 ensure!(log.lineage(&name).entries_of(&name).contains(&entry), Error::from(Mistake::NoSuchVersion));
-                let publishes = one.write.name.collection().is_titled() && !name.collection().is_titled();
+                let (then, now) = (one.write.name.collection(), name.collection());
+                let why = format!(
+                    "that version was in another collection; add --before {entry} if this one's members may have it"
+                );
+                let crosses = then.is_titled() && now.is_titled() && then != now;
+                ensure!(!crosses || before.is_some(), Failure(Code::BadInput, why));
+                let publishes = then.is_titled() && !now.is_titled();
                 let why =
                     "that version was in a collection; add --everybody if every reader of the library may have it";
                 ensure!(!publishes || session.everybody, Failure(Code::BadInput, why.into()));

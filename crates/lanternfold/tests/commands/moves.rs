@@ -157,6 +157,18 @@ fn a_move_between_collections_takes_a_writer_of_both_and_leaves_no_key_and_no_wo
 }
 
 #[test]
+fn a_version_stays_out_of_the_collection_that_its_document_went_to_unless_it_is_named() {
+    let user = library(&["--servers", "10", "--collections", "A,B"]);
+    ["Privileged.", "Redacted."].iter().for_each(|text| put(&user, "writer-A", "memo --collection A", text));
+    run(&user, "writer-A", "mv memo memo --collection A --to-everybody").succeeds();
+    run(&user, "writer-B", "mv memo memo --everybody --to-collection B").succeeds();
+    run(&user, "admin", "restore memo --collection B").fails(2, &["another collection", "--before 2"]);
+    assert_eq!(get(&user, "memo --collection B"), b"Redacted.");
+    run(&user, "admin", "restore memo --collection B --before 2").succeeds();
+    assert_eq!(get(&user, "memo --collection B"), b"Privileged.");
+}
+
+#[test]
 fn a_thiefs_moves_are_undone_whatever_she_did_next() {
     let user = library(&["--collections", "A"]);
     let long = random_bytes(3 * SLOT);
