@@ -212,7 +212,7 @@ class World:
             "queries": [b"".join(bundle) for bundle in queries],
             "sealed": [sealed(share) for share in self.shares],
             "request": RETRIEVE + self.head + enclosed + string(aim) + span + USUAL_AXES + uint(4400),
-            "ask": {"share": share, "request": ask, "reply": sums + chosen(f"{label} answer", 16) + uint(25, False)},
+            "ask": {"share": share, "request": ask, "reply": sums + chosen(f"{label} answer", 16) + uint(25, False, 30, 12)},
             "reply": reply,
             "unmasked": unmasked,
             "lanes": lanes,
