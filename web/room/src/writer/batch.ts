@@ -195,7 +195,7 @@ export class Batch {
   /** The snapshot of a repeat may be that of a colleague's change. */
   #noteMade(place: Place, snapshot: number, isOfBytes: boolean, isRepeat = false) {
     this.#madeAt.set(keyOf(place), snapshot);
-    if (isOfBytes || !isRepeat) this.#opened.noteOwn(place, snapshot, isOfBytes);
+    if (isOfBytes || !isRepeat) this.#opened.noteOwn(place, snapshot, isOfBytes, isRepeat);
   }
 
   /** A long file is the only one on its way. Only the bar changes, so that a screen reader is not kept talking. */

@@ -17,7 +17,7 @@ const PREFIX = "lanternfold opened ";
 export class OpenedVersions {
   #library: Library;
   /** `null` if it can only have been in another visit, and has changed since. */
-  #last = new Map<string, Omit<Opened, keyof Place> | null>();
+  #last = new Map<string, (Omit<Opened, keyof Place> & { isOnlyOffered?: boolean }) | null>();
   /** The snapshots of this person's changes at each place, and whether other visits no longer count there. */
   #own = new Map<string, { snapshots: number[]; isSettled: boolean }>();
   /** The keys that this visit has stored. */
@@ -38,11 +38,12 @@ export class OpenedVersions {
     if (isSaved && !this.#library.overview.command) withStorage(() => this.#keep(localStorage, opened.snapshot));
   }
 
-  noteOwn(place: Place, snapshot: number, isOfBytes: boolean) {
+  noteOwn(place: Place, snapshot: number, isOfBytes: boolean, isRepeat: boolean) {
     const { snapshots = [], isSettled = false } = this.#own.get(keyOf(place)) ?? {};
     this.#own.set(keyOf(place), { snapshots: [...snapshots, snapshot], isSettled: isSettled || isOfBytes });
     // She may go on editing the file that she has just stored, wherever her copy came from.
-    if (isOfBytes) this.#last.set(keyOf(place), { snapshot, isText: false });
+    const isOnlyOffered = isRepeat && !this.#last.has(keyOf(place));
+    if (isOfBytes) this.#last.set(keyOf(place), { snapshot, isText: false, isOnlyOffered });
   }
 
   /** The library has refused a change, perhaps for the snapshot of `asOfOtherVisits`. From now on this visit decides. */
@@ -60,7 +61,9 @@ export class OpenedVersions {
       if (print && !held.outdated) return !opened.hash.startsWith(print);
     }
     const own = this.#own.get(keyOf(held))?.snapshots ?? [];
-    return this.#library.writtenBetween(held, opened.snapshot, held.snapshot)?.some((at) => !own.includes(at)) ?? true;
+    const written = this.#library.writtenBetween(held, opened.snapshot, held.snapshot);
+    // Having offered bytes that were there already is no reason to suspect commits that the page has not taken in.
+    return written?.some((at) => !own.includes(at)) ?? !opened.isOnlyOffered;
   }
 
   /** This version, as of the earliest snapshot at which another visit may have taken a copy, if that is earlier. */
