@@ -52,7 +52,18 @@ Last, the weight of long reads went from 1/16 to 1/8. That was not measured.
 **In that setting the long reads were refused for overload,** all 21 of them, each after 19 to 32 s. We had looked only at the plain reads, in runs too short to show it.
 By calculation a sixteenth of such a scan is 2.5 ranges a second. Four readers keep 32 under way, and a range waits 3 s at most. An eighth is still too little there. It should give 25 a second with a tenth of a core, and 2,000 with eight cores.
 
-A share cannot mend this alone, since the reader sets how many wait. It should keep only as many ranges under way as come within a second, and take `Busy` for a range as a reason to slow down. That was not built.
+A share cannot mend this alone, since the reader sets how many wait. So [it now takes](../../crates/client/src/network/ranges.rs) `Busy` or `TimedOut` for a range as a reason to keep only one under way, and one more for each that comes quickly.
+A window that went by delay alone would also have narrowed on a slow line, where nothing is wrong.
+
+In the simulation, servers gave 2.5 ranges a second to four readers of 64 slots, which is 102 s of work. It was not measured on real processes.
+
+| The reader | One relay | Three | None |
+| --- | --- | --- | --- |
+| Keeps eight under way (slots of 16 KiB) | Refused | Not run | Not run |
+| Has the window (16 KiB) | 185 s | 254 s, or refused | Not run |
+| Meanwhile its hedges take other ranges than those under way, and a stretch that has got on outlives an overload, within its cap (64 KiB) | 124 s | 160 s | 104 s |
+
+In the last row hedges did so always. Now they do only while the window is narrowed, which keeps all three under 205 s. The cap still ends a long read that gets less than the slowest line's 16 KiB a second.
 
 ## Long reads share a pass
 

@@ -5,11 +5,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
-use lanternfold_client::{Class, Options};
+use lanternfold_client::{Cause, Class, Error, Options};
+use lanternfold_protocol::Refusal;
 use lanternfold_protocol::messages::{Request, State};
+use lanternfold_protocol::timing::{QUEUE_WAIT, REFUSAL_DUE};
 use lanternfold_protocol::trust::Role;
+use lanternfold_scheme::Settings;
 use lanternfold_server::store::File;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::attacks::holds_once;
 use crate::faults::{MachineFault, inject, restore};
@@ -17,6 +20,7 @@ use crate::few_whole::with_relays;
 use crate::load::Load;
 use crate::ranges::range_of;
 use crate::regressions::holds;
+use crate::shape::Shape;
 use crate::wide_rows::{catalog, name, put, shape};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -97,6 +101,53 @@ fn long_reads_go_at_their_credentials_rate_and_leave_it_its_plain_ones() {
             assert!((13 * SECOND..28 * SECOND).contains(&began.elapsed()), "{:?}", began.elapsed());
         });
     }
+}
+
+/// Four readers of eight ranges at once would be 13 s of such servers' work, and a range waits for 3 at most.
+#[test]
+fn long_reads_end_though_their_share_is_a_few_ranges_a_second() {
+    let settings = Settings { slot_bytes: 64 << 10, ..shape().scheme.into() };
+    for (relays, direct) in [(1, false), (3, false), (1, true)] {
+        holds_once(Shape { scheme: settings.try_into().unwrap(), relays, ..shape() }, async |load| {
+            let (document, long) = (put(&load.person(Role::Writer).client, "long", 17).await, name("long"));
+            for server in load.library.servers() {
+                let line = Arc::new(tokio::sync::Mutex::new(()));
+                server.misbehave(move |honest, request| {
+                    let line = line.clone();
+                    async move {
+                        if range_of(&request).is_some() {
+                            let _turn = timeout(QUEUE_WAIT, line.lock()).await.map_err(|_| Refusal::Busy)?;
+                            sleep(2 * SECOND / 5).await;
+                        }
+                        honest.handle(request).await
+                    }
+                });
+            }
+            let reader = |()| load.library.client(Role::Reader, Options { direct, ..Options::default() });
+            let (readers, began) = ([(); 4].map(reader), Instant::now());
+            for read in join_all(readers.iter().map(|reader| reader.get_as(&long, Class::SixtyFour))).await {
+                assert!(read.unwrap().bytes.as_ref() == Some(&document), "{relays} relays, direct: {direct}");
+            }
+            // Their 256 ranges are 102 s of work.
+            assert!(began.elapsed() < 205 * SECOND, "{:?}", began.elapsed());
+        });
+    }
+}
+
+#[test]
+fn a_long_read_whose_every_range_is_turned_away_is_refused_for_overload_at_once() {
+    holds_once(shape(), async |load| {
+        put(&load.person(Role::Writer).client, "long", 16).await;
+        for server in load.library.servers() {
+            server.misbehave(|honest, request| async move {
+                if range_of(&request).is_some() { Err(Refusal::Busy) } else { honest.handle(request).await }
+            });
+        }
+        let (reader, began) = (load.library.client(Role::Reader, Options::default()), Instant::now());
+        let outcome = reader.get_as(&name("long"), Class::Sixteen).await.map(drop);
+        assert!(matches!(outcome, Err(Error::Refused(Cause::Overload))), "{outcome:?}");
+        assert!(began.elapsed() < REFUSAL_DUE, "{:?}", began.elapsed());
+    });
 }
 
 #[test]

@@ -3,18 +3,19 @@
 //! All of it follows from the class, from refusals and from the clock. Each reply goes into the spool unread, and this half
 //! never learns which ranges are empty. An attempt by another route has fresh queries, and fetches only what is missing.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use lanternfold_protocol::catalog::{Class, Limits};
 use lanternfold_protocol::fresh;
 use lanternfold_protocol::messages::{ParkingId, Queries};
 use lanternfold_protocol::queries::{Aimed, Axes, Prepared, Span};
 use lanternfold_protocol::ranges::Range;
 use lanternfold_protocol::runtime::{Instant, sleep};
-use lanternfold_protocol::timing::RETRY_PAUSE;
+use lanternfold_protocol::timing::{ATTEMPT_LATE, QUERY_LIFETIME, RETRY_PAUSE};
 use lanternfold_protocol::{Refusal, offload};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
@@ -27,15 +28,17 @@ use super::retries::{LONGEST_DOWNLOAD, Phase};
 use super::retrieval::Snapshot;
 use super::route::Route;
 use super::transfers::Transfer;
-use crate::Error;
 use crate::handover::{Aim, Aimer, Finding, Order, Replies, Spooled};
 use crate::put_by::PutBy;
 use crate::scratch::Scratch;
+use crate::{Cause, Error};
 
 /// So many have a budget of retries and a cap between them.
 const RANGES_IN_A_STRETCH: usize = 64;
 /// Enough to keep a line busy. On a slow one more would only queue, and all be late together.
 const AT_ONCE: usize = 8;
+/// A route is left when it has had no room or no time for one range so often.
+const TRIES: u8 = 4;
 
 struct Ranges<'a> {
     half: &'a NetworkHalf,
@@ -49,6 +52,10 @@ struct Ranges<'a> {
     proven: Mutex<Option<Set>>,
     /// Whether any route has said that the lease on the snapshot is over.
     has_expired: AtomicBool,
+    /// How many ranges an attempt keeps under way.
+    window: AtomicUsize,
+    /// When each range was last asked for, as long as that call lasts.
+    asked: Mutex<BTreeMap<u16, Weak<Instant>>>,
     transfer: Transfer<'a>,
     scratch: Arc<Mutex<Scratch>>,
 }
@@ -78,18 +85,38 @@ impl NetworkHalf {
     ) -> Result<bool, Error> {
         let first = snapshot.index.wide().first_range(class, snapshot.head.number());
         let transfer = self.downloads.begin(class.slots() * self.members().roster.scheme.slot_bytes);
-        let (missing, proven, has_expired, scratch) = Default::default();
-        let ranges =
-            Ranges { half: self, aimer, snapshot, finding, first, missing, proven, has_expired, transfer, scratch };
+        let (missing, proven, has_expired, asked, scratch) = Default::default();
+        let (half, window) = (self, AT_ONCE.into());
+        let ranges = Ranges {
+            half,
+            aimer,
+            snapshot,
+            finding,
+            first,
+            missing,
+            proven,
+            has_expired,
+            window,
+            asked,
+            transfer,
+            scratch,
+        };
 
-        let (mut turn, mut failover) = (failover.turn, Some(failover));
+        let (mut turn, mut next) = (failover.turn, Some(failover));
         let missing = || ranges.missing.lock().len();
         for stretch in Vec::from_iter(0..class.slots() as u16).chunks(RANGES_IN_A_STRETCH) {
             ranges.missing.lock().extend(stretch);
             while let lacked @ 1.. = missing() {
-                let (failover, began) = (failover.take().unwrap_or_else(|| Failover::new(self, turn)), Instant::now());
-                match failover.run(|attempt| ranges.attempt(attempt)).await {
+                let (failover, began) = (next.take().unwrap_or_else(|| Failover::new(self, turn)), Instant::now());
+                let outcome = failover.run(|attempt| ranges.attempt(attempt)).await;
+                match outcome {
                     Err(Error::Refused(_)) if ranges.has_expired.load(Relaxed) => return Ok(false),
+                    // Its own hedges may have been the overload. The cap stays as it is.
+                    Err(Error::Refused(Cause::Overload))
+                        if missing() < lacked && failover.time_left() > QUERY_LIFETIME =>
+                    {
+                        next = Some(failover.sequel())
+                    }
                     // On the slowest lines a stretch outlasts any cap.
                     Err(Error::Refused(_))
                         if began.elapsed() >= self.options.deadline.saturating_add(LONGEST_DOWNLOAD)
@@ -130,14 +157,13 @@ impl Ranges<'_> {
         let mut numbers = self.missing.lock().clone();
         // The first brings the relay the set, which the others only name.
         if let Some(number) = (is_relayed && !set.has_left).then(|| numbers.pop_first()).flatten() {
-            self.fetch(attempt, &set, number).await?;
+            self.fetch_all(attempt, &set, [number].into()).await?;
         }
         let set = Set { has_left: true, ..set };
-        let fetch = |number| self.fetch(attempt, &set, number);
         let members = self.half.members();
         tokio::select! {
             biased;
-            all = stream::iter(numbers).map(fetch).buffer_unordered(AT_ONCE).try_collect::<()>() => all?,
+            all = self.fetch_all(attempt, &set, numbers) => all?,
             outage = until_a_full_line_hides_an_outage(&members), if !is_relayed => return Err(outage.into()),
         }
         Ok(set)
@@ -176,9 +202,59 @@ impl Ranges<'_> {
         Ok(Set { route: attempt.route.clone(), number, queries, id, has_left: false, _room })
     }
 
-    async fn fetch(&self, attempt: &Attempt<'_>, set: &Set, number: u16) -> Result<(), Refusal> {
+    /// Busy servers give ranges only a share of their time, and the readers decide how many wait for that. So a range that is
+    /// turned away narrows the window to one, and each that comes quickly widens it again.
+    async fn fetch_all(&self, attempt: &Attempt<'_>, set: &Set, mut numbers: BTreeSet<u16>) -> Result<(), Refusal> {
+        let (mut running, mut refusals) = (FuturesUnordered::new(), BTreeMap::<u16, u8>::new());
+        let fetch = async |number, asked: Arc<Instant>, is_again| {
+            if is_again {
+                sleep(RETRY_PAUSE).await;
+            }
+            (number, self.fetch(attempt, set, number).await, asked.elapsed())
+        };
+        loop {
+            while running.len() < self.window.load(Relaxed)
+                && let Some((number, asked)) = self.take_next(&mut numbers)
+            {
+                running.push(fetch(number, asked, refusals.contains_key(&number)));
+            }
+            let Some((number, outcome, took)) = running.next().await else { return Ok(()) };
+            match outcome {
+                Ok(true) if took < ATTEMPT_LATE / 2 => {
+                    self.window.store(AT_ONCE.min(self.window.load(Relaxed) + 1), Relaxed)
+                }
+                Ok(_) => {}
+                Err(refusal @ (Refusal::Busy | Refusal::TimedOut)) => {
+                    self.window.store(1, Relaxed);
+                    let refused = refusals.entry(number).or_default();
+                    *refused += 1;
+                    // A relay keeps a set for one use a range, and one of one axis is too large to enclose after that.
+                    if *refused == TRIES || set.queries.axes == Axes::One {
+                        return Err(refusal);
+                    }
+                    numbers.insert(number);
+                }
+                Err(refusal) => return Err(refusal),
+            }
+        }
+    }
+
+    /// While the window is narrowed, attempts share the work: a range that another has under way comes last, until an honest
+    /// route would have answered.
+    fn take_next(&self, numbers: &mut BTreeSet<u16>) -> Option<(u16, Arc<Instant>)> {
+        let (mut asked, now) = (self.asked.lock(), Arc::new(Instant::now()));
+        asked.retain(|_, at| at.upgrade().is_some_and(|at| at.elapsed() < QUERY_LIFETIME));
+        let is_narrowed = self.window.load(Relaxed) < AT_ONCE;
+        let number = *numbers.iter().find(|number| !is_narrowed || !asked.contains_key(number)).or(numbers.first())?;
+        numbers.remove(&number);
+        asked.insert(number, Arc::downgrade(&now));
+        Some((number, now))
+    }
+
+    /// Returns `false` if another attempt had brought it before it was asked for.
+    async fn fetch(&self, attempt: &Attempt<'_>, set: &Set, number: u16) -> Result<bool, Refusal> {
         if !self.missing.lock().contains(&number) {
-            return Ok(());
+            return Ok(false);
         }
         let (members, span) = (self.half.members(), Span::Range(Range { number, ..self.first }));
         let (scheme, queries) =
@@ -211,6 +287,6 @@ impl Ranges<'_> {
             self.aimer.spool(Spooled { range: number.into(), set: set.number, replies, put_by });
             self.transfer.advance(scheme.slot_bytes);
         }
-        Ok(())
+        Ok(true)
     }
 }

@@ -268,7 +268,9 @@ fn the_metrics_that_the_guide_and_the_alerts_name_exist_and_follow_what_happens(
     let words =
         [GUIDE, MONITORING, ALERTS].into_iter().flat_map(|text| text.split(|c: char| !c.is_alphanumeric() && c != '_'));
     // A server has no certificate, and no tallies of the others. The doctor's tests look for those metrics on a relay.
-    let is_a_relays = |word: &str| word.contains("_certificate_") || word.starts_with("lanternfold_server_");
+    let tallies = ["slow", "wait_seconds", "asked_percent", "last_percent", "missed_percent", "bytes_per_second"];
+    let is_a_tally = |word: &str| word.strip_prefix("lanternfold_server_").is_some_and(|it| tallies.contains(&it));
+    let is_a_relays = |word: &str| word.contains("_certificate_") || is_a_tally(word);
     for name in words.filter(|word| word.starts_with("lanternfold_") && !is_a_relays(word)) {
         assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "there is no {name}");
     }
