@@ -59,6 +59,11 @@ One starved generator is left out of both tables. A first run with 6 paused at 4
 
 **We kept both bold rows, and a price of 0.25.** Healthy, a lower price bought bytes and no time. The price follows the wait, since 20 ms matter more to a read of 100 than to one of 400.
 
+**On Zen 5 at the peak,** [in turn with packing alone](../measurements/where-the-time-goes.md#with-spares-that-are-priced), it gave 333 / 567 and 423 / 883 on the line with 6 paused, against 353 / 567 and 523 / 1,246. That build had small frames and moving readers too, which were not timed apart.
+
+Two rules came from that sitting. When so many servers have missed a beat that stand-ins are needed, a relay asks everyone for every sum at once, which took the p99 of the next 5 s from over 1,000 to 550 to 780.
+And a sum costs more with the square of its time on most links. That gained nothing that we could see, since the servers were the limit. It stays, as the only brake on a relay whose intake is the limit.
+
 ## Wrong guesses
 
 - **That more spares cannot hurt.** Asking all 40 was by far the worst, and even took the most bytes. The slow ones fall behind together, and are then of no use as spares.

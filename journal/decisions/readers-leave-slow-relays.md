@@ -32,3 +32,8 @@ The reader gives that [seat](../../crates/client/src/network/seats.rs) of its th
 - Four servers cannot move a median, and so cannot drive readers from an honest relay.
 - If all relays lag, readers move in vain. Each move costs a connection and 330 KB, so the pauses between them grow from 2 s to 10 minutes until the next read.
 - With three relays or fewer there is nowhere to go.
+
+## What it gained
+
+It was not timed by itself. In [the next sitting](../measurements/where-the-time-goes.md#with-spares-that-are-priced), on other machines, the p99 of the middle answer's wire with 6 paused was 87 ms with it and 110 without, although it carried more bytes.
+The slowest relays had about a quarter fewer reads than the usual one. Of the slowest 1% of retrievals, a delay of all answers alike was the main loss in 3%, against 23% without. But with 20,000 documents the p99 did not improve.

@@ -170,3 +170,102 @@ The packed build has yet to run on Zen 5, for which the target of 260 / 380 was 
 1. Which rule for whom to ask, and for how many sums, waits least on real machines? A model ranks rules and flatters them, since it does not know what bytes cost a relay.
 2. What holds up all of one read's answers near its relay?
 3. With the new gathering, small frames and the new queue, what do caseworkers wait against `ff512f66`, and what happens at twice the capacity?
+
+### The sittings
+
+The first, on Zen 4, answered questions [1](../decisions/priced-spares.md) and [2](../decisions/readers-leave-slow-relays.md). The second had the same layout, **on Zen 5,** at 600 reads and 10 writes a second. Four builds took turns over 35 minutes, in this order:
+
+    first, old, packed, packed, first, old, last, old, last, old, last
+
+| Build | In the results | Has |
+| --- | --- | --- |
+| `ff512f66` | `old` | |
+| `c2548d4f` | `packed` | The packed shard |
+| `3c014ef5` | `new` | That, priced spares, readers that leave slow relays, small frames, one schedule and the door. *First* above |
+| `dcbae16e` | `new2` | That, the roll call, fewer hedges in an overload, and every sum at once when servers fall silent. *Last* above |
+
+    bench/caseworkers-tables show bench/results/where-dcbae16e
+
+The hosts' other load changed by more than the builds differ: `ff512f66`'s own median with 6 paused went from 445 to 569 and down to 373. **So compare neighbouring turns.** The checker found no violation in any build's operations, 219,189 of them the last one's.
+
+### How long it took, and the limit
+
+| On the line, about 1,150 reads a turn | 6 paused, in the order run | Healthy | MB a read: paused, healthy |
+| --- | --- | --- | --- |
+| `ff512f66` | 445 / 642, 569 / 940 | 327 / 483, 352 / 510 | 4.8, 2.1 |
+| Packed alone | 353 / 567, 523 / 1,246 | 266 / 660, 278 / 510 | 5.6, 2.3 |
+| First | 333 / 567, 423 / 883 | 253 / 383, 260 / 401 | 6.7, 3.5 |
+| `ff512f66`, between the turns below | 373 / 505, 398 / 618 | 305 / 463, 313 / 473 | About 4, 1.9 |
+| **Last** | **346 / 604, 297 / 474, 294 / 428** | 266 / 412, 238 / 381, 246 / 381 | 5.6, 3.3 |
+| Last, its three turns together | **307 / 535** | 251 / 399 | |
+| Last, once more with `traffic_price = 0.45` | 273 / 396 | 243 / 435 | 4.2, 2.8 |
+| The limit | 172 | 154 | |
+| The target | 260 / 380 | 220 / 300 | 3.3 when healthy |
+
+**Every target for the wait was missed.** With 6 paused it is 1.8 times the limit, and 3.1 at the p99. Against all four turns of `ff512f66` (432 / 846) that is 0.71 / 0.63, but against the two between its own turns only about 0.8 / 0.95. The target was 0.6 / 0.45.
+The higher price did best of all, in one turn and at the quietest time. It is worth three turns before it becomes the default.
+
+| The 5 s after 6 fall silent, beside the relays | Turns |
+| --- | --- |
+| `ff512f66` | 406 / 756, 627 / 1,190, 355 / 868, 330 / 634 |
+| First | 342 / 1,103, 387 / 1,017 |
+| Last | 370 / 780, 238 / 550, 233 / 584. On the line, all together, 310 / 767 |
+
+The first build was worse here, since it asks only 34 while all is well. Its traces showed a stand-in's scan, and then two or three rounds of further sums. The last fetches those while the stand-ins scan.
+
+| 20,000 documents, one turn each, on the line | Healthy | 6 paused |
+| --- | --- | --- |
+| `ff512f66` | 133 / 218 | 153 / 267 |
+| Last | 128 / 218 | 149 / 301 |
+
+**The floor did not move,** and its target was 220. Beside the relays it is 98 / 218 against 103 / 211. Of the slowest 1% there, 27 of 45 lost most to a second round trip: with so short a wait, a spare is seldom worth its price. These are in `bench/results/floor-dcbae16e`.
+
+### By phase
+
+| Phase, in the last build | Half of the servers | 90% | The last |
+| --- | --- | --- | --- |
+| **6 paused,** 13,080 retrievals: waiting for the snapshot, or a place | 0 / 0 | 0 / 1 | 1 / 12 |
+| The scan | 89 / 107 | 126 / 168 | **168 / 310** |
+| On the wire, there and back | 47 / 87 | 59 / 120 | 83 / 220 |
+| All of it, until the relay has the answer | 139 / 190 | 182 / 260 | **235 / 445** |
+| **Healthy,** 13,129 retrievals: the scan | 82 / 97 | 106 / 132 | 123 / 190 |
+| Until the relay has the answer | 129 / 170 | 156 / 203 | 178 / 284 |
+
+The long tail is 53 ms in a typical retrieval with 6 paused. In the first turn of the packed shard alone it was 79, and 14% took a second round trip, where 2% now do.
+
+### What the machines did
+
+| With 6 paused, the median machine (and the worst) | Computing: the scan | Sending: the node's other threads | Sending: the system and the tunnel | Taken by the host | Idle | The disk was busy |
+| --- | --- | --- | --- | --- | --- | --- |
+| A server, of 8 cores | 6.5 (4.8) | 0.48 | 0.60 | 0.27 (2.3) | 0.17 | 1% |
+| A relay, of 2 | | 0.23 | 0.64 | 0.08 (0.9) | 1.0 | |
+
+### Why the last were last
+
+They were slower machines, and more than the two that can be spared. In each turn four servers gave about three quarters of the last answers. One read its shard in 125 to 145 ms, where the median took 55. It got 39 to 53% of the median's queries, against 91% with packing alone, and was still last for a quarter of the reads.
+The others had lost 0.6 to 2.3 cores to their hosts. Of the slowest 131 retrievals, 69 lost most to the last server's scan, 31 to its wire, 19 to a second round trip, and only 4 to a delay of all answers alike.
+
+### Overload, with 6 paused
+
+One run of each build, with readers beside the relays.
+
+| Offered a second | First: answered, and their wait | Last |
+| --- | --- | --- |
+| 750 | All, 284 / 434 | |
+| 900 | 843 a second, 522 / 1,279 | 794 a second, 654 / 1,384 |
+| 1,800 | 881 a second | 860 a second, from the fifth second on |
+| 1,700 for 2 s | None refused, 1,362 / 3,223 | None refused, 1,563 / 3,159 |
+
+So the capacity is about 870, where the target was 1,000, and overload does not lower it. From the overload's fifth second the last build's answers took 1,222 / 9,234 and its refusals 427 / 4,624. But four of the 13 generators were starved.
+On each of the other nine the p99 was 1,559 to 2,066 for answers, and 554 to 1,272 for refusals. The last refusal came within 2 s of the end, and none spoke of an outage.
+
+We guessed that the relays' intake set that capacity, since they asked for six sums and took in 230 MB/s each. So the last build makes sums dearer when they queue. It changed nothing: sums spent only 25 ms more on the wire, and about ten servers were at their limit.
+
+### What stands in the way
+
+| What we saw | So |
+| --- | --- |
+| The median answer is in after 139 ms, which would make 195 on the line. Four or five machines are much slower, and only two can be spared | No choice of servers mends that. It takes more spares within each share, which workers with a parity give, or queries of one axis |
+| One machine's memory was 2.5 times as slow. Fewer queries do not shorten its pass | Its operator must move it. `doctor` now names such a server |
+| A fifth of a server's cores does not scan, and half of that is the tunnel and the host | A real network would give about 0.5 of a core back |
+| With no scan, the p99 is set by second round trips | Try a lower price there, or fetch sooner |
