@@ -18,7 +18,7 @@ const string = (text) => bytes(varint(Buffer.byteLength(text)), text);
 const sized = (part) => bytes(new Uint8Array(Uint32Array.of(part.length).buffer), part);
 const PIN = bytes([12], randomBytes(16), [0]);
 const NO_WARRANT = [0, 0, 0];
-const DELETE = bytes([11], randomBytes(16), [0], string("nothing"), [0], [0], [0], NO_WARRANT);
+const DELETE = bytes([11], randomBytes(16), [0], string("nothing"), [0], [0], [0], [0], NO_WARRANT);
 /** It costs as much as any retrieval, and is then found to have no queries. Its head is 130 bytes of nothing. */
 const RETRIEVAL = bytes([13], Buffer.alloc(130), [0, 0, 0, 0, 0, 0]);
 const GET_TICKET = bytes([46]);

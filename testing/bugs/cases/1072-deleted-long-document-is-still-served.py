@@ -29,6 +29,9 @@ while received() < 500_000:
         no_scene(read("get.log")) if reader.returncode else missed_the_moment("the read was over")
 reader.send_signal(signal.SIGSTOP)
 began = time.time()
+# A reader that has everything closes its connections, which would then count as no bytes.
+if not received():
+    missed_the_moment("the reader had hung up")
 must(library.admin("purge", "record.bin") if CONTROL else library.writer("rm", "record.bin"))
 time.sleep(max(0, began + 16 - time.time()))
 had = received()
