@@ -253,8 +253,11 @@ fn a_sealing_key_of_low_order_counts_as_one_silent_share() {
         let relayed = Person { number: 200, client: library.client(Role::Reader, Options::default()) };
         for reader in [relayed, direct_reader(load, 0)] {
             let before = sealed_to_nothing.load(Relaxed);
-            let outcome = load.get(&reader, load.name(0)).await;
-            assert!(matches!(outcome, Outcome::Read { .. }), "{outcome:?}");
+            // A relay does not ask every server for every read.
+            for _ in (0..20).take_while(|_| sealed_to_nothing.load(Relaxed) == before) {
+                let outcome = load.get(&reader, load.name(0)).await;
+                assert!(matches!(outcome, Outcome::Read { .. }), "{outcome:?}");
+            }
             assert!(sealed_to_nothing.load(Relaxed) > before, "reader {} never used the key", reader.number);
         }
     });
