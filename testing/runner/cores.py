@@ -21,7 +21,7 @@ CORES = [
     (r"trial::recovery ", 2, QUIET),
     # These compare a reader's traffic, which one late reply changes.
     (r"^(chromium|firefox) (traffic|text|following|timing|privacy|exactness)\.", 3, QUIET),
-    (r"^node (privacy|faults|following|hedging|held-up|clocks|text|hints)$", 2, QUIET),
+    (r"^node (privacy|faults|following|hedging|held-up|clocks|text|hints|blocks)$", 2, QUIET),
     (r"^(chromium|firefox|bug) ", 3, SHARED),
     (r"", 2, SHARED),
 ]
