@@ -24,10 +24,15 @@ def received():
     return sum(map(int, re.findall(r"bytes_received:(\d+)", " ".join(connections_of(reader)))))
 
 
-while received() < 500_000:
+# The whole download takes under a second, and so can a look at it. So the reader runs only between looks,
+# until it is surely among the ranges.
+reader.send_signal(signal.SIGSTOP)
+while received() < 3_000_000:
     if reader.poll() is not None:
         no_scene(read("get.log")) if reader.returncode else missed_the_moment("the read was over")
-reader.send_signal(signal.SIGSTOP)
+    reader.send_signal(signal.SIGCONT)
+    time.sleep(0.02)
+    reader.send_signal(signal.SIGSTOP)
 began = time.time()
 # A reader that has everything closes its connections, which would then count as no bytes.
 if not received():
