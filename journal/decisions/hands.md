@@ -75,6 +75,6 @@ Only this step of the design is built. At ten million the index is still 18 KB a
 
 - **Texts in records, and lists of runs in place of the filters,** were not begun. They would bring the dealt blocks from 178 to about 53 GB (calculated). Records then grow to 33 GB and must be dealt, in a region of their own. By the table
   above that wants three hands for each, or a cursor that takes a missed record up on the next page. A small library has no round of records yet, and a record must keep a text's other readings.
-- Workers hold only documents, so a server still scans and holds all blocks itself. `HandScan` takes any width, and so would serve a worker's slice as it is, but the pool feeds one region.
+- A server still scans and holds all blocks itself. `PileScan` takes any width, and so would serve a worker's slice as it is, but the pool feeds only documents and wide rows.
 - For each round a device copies the keys of all blocks, and the page posts them to its secret half for each set. At ten million that is 22 MB each time (calculated), and was not timed.
 - While a main part is replaced, both lie in the region, and a search costs twice as much.

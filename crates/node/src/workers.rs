@@ -175,13 +175,14 @@ pub(crate) fn run(file: &Path) -> Result<()> {
     // A card that is not there should stop the start. How much it is to hold shows only later.
     let scanner = Scanner::new(threads);
     with.open::<LocalPiece>(&scanner, 1, 64, 0)?;
+    let shared = scanner.clone();
     let open = move |lanes, width, bytes| {
         with.open(&scanner, lanes, width, bytes).unwrap_or_else(|error| {
             tracing::error!(error = format!("{error:#}"), "the processor scans this part");
             Arc::new(RegionScan::new(&scanner, lanes, width))
         })
     };
-    let worker = Worker::new(settings.server, monitor::memory_kib().map(|kib| kib << 10), Box::new(open));
+    let worker = Worker::new(settings.server, monitor::memory_kib().map(|kib| kib << 10), shared, Box::new(open));
     crate::run_process(message_threads_of_server(threads), None, async {
         let stop = stop_signal()?;
         let listener = bind(settings.listen).with_context(|| format!("cannot listen on {}", settings.listen))?;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use lanternfold_field::mul;
 use lanternfold_protocol::catalog::Hands;
-use lanternfold_server::scan::{HandScan, RegionScan, Resident, Scan, Scannable, Scanner, View};
+use lanternfold_server::scan::{PileScan, RegionScan, Resident, Scan, Scannable, Scanner, View};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -52,7 +52,8 @@ async fn main() {
     let piece = |place| Arc::new(Piece(Resident::new(&noise(place, LANES * LANE_BYTES))));
     let [all, dealt] = [(); 2].map(|()| Arc::new(View::from_iter((0..stripes).map(piece))));
     let scanner = Scanner::new(threads);
-    let (whole, hands) = (RegionScan::new(&scanner, LANES, LANE_BYTES), HandScan::new(&scanner, LANES, LANE_BYTES));
+    let (whole, hands) =
+        (RegionScan::new(&scanner, LANES, LANE_BYTES), PileScan::of_hands(&scanner, LANES, LANE_BYTES));
     whole.prepare(all.clone());
     hands.prepare(&dealt);
     while whole.packing().is_under_way || hands.packing().is_under_way {
@@ -71,7 +72,7 @@ async fn main() {
     for &searches in batches.iter().flat_map(|searches| [searches; 5]) {
         let [a, b] =
             timed(searches, &of_all, async |_| whole.answer(all.clone(), vec![factors.clone(); LANES]).await).await;
-        let by_hand = async |hand| hands.answer(&dealt, hand, vec![factors[..in_a_hand].to_vec(); LANES]).await;
+        let by_hand = async |hand| hands.answer_hand(&dealt, hand, vec![factors[..in_a_hand].to_vec(); LANES]).await;
         let [c, d] = timed(searches, &of_hands, by_hand).await;
         println!("{stripes},{},{searches},{a:.2},{b:.1},{c:.2},{d:.1}", hands.packing().pieces);
     }

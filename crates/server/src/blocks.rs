@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 
 use crate::LocalPiece;
 use crate::inventory::Inventory;
-use crate::scan::{HandScan, RegionScan, Scan, Scanner, Stored, View, add};
+use crate::scan::{PileScan, RegionScan, Scan, Scanner, Stored, View, add};
 
 pub(crate) struct BlockScans {
     common: RegionScan<LocalPiece>,
-    dealt: HandScan<LocalPiece>,
+    dealt: PileScan<LocalPiece>,
     piece_bytes: usize,
     /// For either region, the last view that was found to have only pieces of that length.
     checked: Mutex<[Weak<View<LocalPiece>>; 2]>,
@@ -56,7 +56,7 @@ impl Covered {
 impl BlockScans {
     pub fn new(scanner: &Scanner, scheme: Scheme) -> Self {
         let (lanes, width) = (scheme.lanes, scheme.for_blocks().unwrap_or(scheme).answer_bytes());
-        let (common, dealt) = (RegionScan::new(scanner, lanes, width), HandScan::new(scanner, lanes, width));
+        let (common, dealt) = (RegionScan::new(scanner, lanes, width), PileScan::of_hands(scanner, lanes, width));
         Self { common, dealt, piece_bytes: lanes * width, checked: Mutex::default() }
     }
 
@@ -90,7 +90,7 @@ impl BlockScans {
     pub async fn answer(&self, covered: &Covered, queries: Vec<Vec<Vec<u8>>>) -> Vec<Vec<u8>> {
         let answer = async |(nth, mut lanes): (usize, Vec<Vec<u8>>)| {
             let common = lanes.iter_mut().map(|lane| lane.split_off(covered.hands().dealt_to_each())).collect();
-            let dealt = covered.dealt.as_ref().map(|(view, first)| self.dealt.answer(view, first + nth, lanes));
+            let dealt = covered.dealt.as_ref().map(|(view, first)| self.dealt.answer_hand(view, first + nth, lanes));
             let (mut total, dealt) =
                 tokio::join!(biased; self.common.answer(covered.whole.clone(), common), OptionFuture::from(dealt));
             add(&mut total, &dealt.unwrap_or_default());

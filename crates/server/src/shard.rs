@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use futures::StreamExt;
-use lanternfold_protocol::catalog::{Label, Piece};
+use lanternfold_protocol::catalog::{Label, Piece, WideRow};
 use lanternfold_protocol::offload;
 use lanternfold_protocol::trust::Digest;
+use lanternfold_scheme::Scheme;
 
 use crate::Server;
-use crate::scan::{Resident, Shard};
+use crate::scan::{Resident, Shard, WidePiece};
+use crate::work::in_background;
 
 impl Server {
     /// A piece of the shard, from memory or else from the disk.
@@ -37,10 +39,36 @@ pub(crate) fn read_out((label, bytes): (Label, Resident)) -> Piece {
     Piece { label, data: bytes.read() }
 }
 
+fn pieces_of<'a>(scheme: &'a Scheme, row: &'a WideRow) -> impl Iterator<Item = WidePiece> {
+    let longest = row.lodgers.iter().map(|lodger| lodger.stub.stored()).max().unwrap_or(0);
+    (0..).zip(&row.roots).map(move |(nth, &root)| {
+        let bytes = longest.saturating_sub(usize::from(nth) * scheme.slot_bytes).min(scheme.slot_bytes);
+        let length = scheme.lanes * bytes.max(1).div_ceil(scheme.lanes).next_multiple_of(64);
+        WidePiece { root, range: row.is_shared().then_some(nth), length }
+    })
+}
+
 #[async_trait::async_trait]
 impl Shard for Server {
     async fn read(&self, root: Digest) -> Option<Bytes> {
         Some(self.piece_of_shard(root).await?.data)
+    }
+
+    async fn wide_pieces(&self) -> Vec<WidePiece> {
+        let (rows, missing) = {
+            let inventory = self.inventory.lock();
+            (inventory.leases.short_rows(), inventory.volumes.all_missing())
+        };
+        let scheme = self.scheme;
+        let pieces = move || {
+            let all = rows.iter().flat_map(|row| pieces_of(&scheme, row));
+            all.filter(|piece| missing.binary_search(&piece.root).is_err()).collect()
+        };
+        in_background(offload(pieces)).await
+    }
+
+    async fn read_wide(&self, root: Digest) -> Option<Bytes> {
+        Some(in_background(self.read_volume(root)).await?.data)
     }
 
     fn leave_on_disk(&self) {

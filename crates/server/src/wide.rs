@@ -1,5 +1,7 @@
 //! Answering for one range of the wide rows. Their pieces lie on disk as the archive's do, and are read when they are needed.
+//! Workers, if there are any, hold those of the shorter classes in memory.
 
+mod coverings;
 mod leases;
 mod passes;
 
@@ -7,19 +9,22 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use lanternfold_protocol::catalog::Head;
+use lanternfold_protocol::catalog::{Head, Limits};
 use lanternfold_protocol::messages::{Lacking, Shelve};
 use lanternfold_protocol::queries::Axes;
 use lanternfold_protocol::ranges::Range;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Account, Refusal};
-use lanternfold_scheme::Query;
+use lanternfold_scheme::{Query, Scheme, Widths};
 
+pub use self::coverings::Coverings;
 pub use self::leases::Leases;
+use self::leases::Needed;
 pub(crate) use self::passes::Passes;
 use self::passes::{Rows, Terms};
 use crate::Server;
-use crate::scan::{Chores, Traffic};
+use crate::kept::Lanes;
+use crate::scan::{Chores, FarLanes, Term, Traffic, add};
 use crate::store::{File, parse_piece};
 use crate::work::in_background;
 
@@ -73,8 +78,24 @@ impl Rows for Server {
     }
 }
 
+/// The totals of a range of which workers hold only some pieces.
+struct PartlyFar {
+    scheme: Scheme,
+    far: Arc<dyn FarLanes>,
+    here: Vec<u8>,
+}
+
+#[async_trait::async_trait]
+impl FarLanes for PartlyFar {
+    async fn sums(self: Arc<Self>, widths: Widths) -> Result<Vec<u8>, Refusal> {
+        let mut sums = self.far.clone().sums(widths).await?;
+        add(&mut sums, &self.scheme.sums(&self.here, widths));
+        Ok(sums)
+    }
+}
+
 impl Server {
-    /// Each lane's total for one range, end to end.
+    /// Each lane's total for one range.
     pub(crate) async fn scan_range(
         &self,
         account: &Arc<Account>,
@@ -83,23 +104,39 @@ impl Server {
         axes: Axes,
         prepared: &Query,
         aim: &[u8],
-    ) -> Result<Vec<u8>, Refusal> {
+    ) -> Result<Lanes, Refusal> {
         if !self.members().roster.long_documents {
             return Err(Refusal::Behind);
         }
         let scheme = axes.scheme(&self.scheme);
-        let needed = self.soon(|inventory| inventory.stripes_of_range(&scheme, head.id, range)).await??;
+        let needed = self.soon(|inventory| inventory.covering(&scheme, head.id, range)).await??;
         let queries = range.finish(&scheme, self.share, prepared, aim);
         let coefficients = queries.and_then(|queries| range.expand(&scheme, &queries));
         let coefficients = coefficients.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let mut terms = Terms::new();
-        for stripe in needed {
-            let by_lane = terms.entry(stripe.root).or_insert_with(|| vec![0; scheme.lanes]);
-            by_lane.iter_mut().zip(&coefficients[stripe.kind]).for_each(|(sum, lane)| *sum ^= lane[stripe.row]);
-        }
+        let term = |stripe: &Needed| {
+            let mut by_lane = [0; Widths::MOST];
+            by_lane.iter_mut().zip(&coefficients[stripe.kind]).for_each(|(own, lane)| *own = lane[stripe.row]);
+            Term { root: stripe.root, by_lane }
+        };
+        let mut rest = Vec::from_iter(needed.iter().map(term));
         drop(coefficients);
+
+        let workers = self.scanner.clone().elsewhere().filter(|_| range.class.slots() <= Limits::ENCLOSED_SLOTS);
+        let far = workers.and_then(|workers| workers.begin_range(scheme, &mut rest));
+        if let Some(far) = far.as_ref().filter(|_| rest.is_empty()) {
+            self.work.short_ranges.pay(Traffic::of(3, scheme.answer_bytes())).await;
+            return Ok(Lanes::Far(far.clone()));
+        }
+        let mut terms = Terms::new();
+        for Term { root, by_lane } in rest {
+            add(terms.entry(root).or_insert_with(|| vec![0; scheme.lanes]), &by_lane);
+        }
         let buffer = self.kept.lock().spare_buffer();
-        self.passes.totals((self, &self.work), account, range, terms, buffer).await
+        let here = self.passes.totals((self, &self.work), account, range, terms, buffer).await?;
+        Ok(match far {
+            Some(far) => Lanes::Far(Arc::new(PartlyFar { scheme, far, here })),
+            None => Lanes::Here(here),
+        })
     }
 
     /// Stores our piece of a chunk.

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use lanternfold_field::mul;
 use lanternfold_protocol::catalog::Hands;
-use lanternfold_server::scan::{HandScan, RegionScan, Resident, Scan, Scannable, Scanner, View};
+use lanternfold_server::scan::{PileScan, RUN, RegionScan, Resident, Scan, Scannable, Scanner, View};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
@@ -172,7 +172,8 @@ fn a_view_that_shrinks_and_grows_again_has_lost_the_stripes_between() {
 #[tokio::test]
 async fn a_hands_answer_is_the_sum_over_its_own_stripes_while_piles_are_packed_and_change() {
     for (threads, stripes) in [(0, 100), (0, 30_000), (3, 30_000)] {
-        let (mut rng, scan) = (StdRng::seed_from_u64(threads as u64), HandScan::new(&Scanner::new(threads), 2, 256));
+        let (mut rng, scan) =
+            (StdRng::seed_from_u64(threads as u64), PileScan::of_hands(&Scanner::new(threads), 2, 256));
         let (mut view, mut views) = (View::default(), Vec::new());
         for size in [stripes, stripes + 13, stripes * 2 / 3] {
             view.resize(size);
@@ -199,7 +200,7 @@ async fn a_hands_answer_is_the_sum_over_its_own_stripes_while_piles_are_packed_a
                 (hand, Question { view, coefficients: lanes, expected })
             }));
             let check = async |(hand, it): &(usize, Question)| {
-                assert!(scan.answer(&it.view, *hand, it.coefficients.clone()).await == it.expected, "a wrong sum");
+                assert!(scan.answer_hand(&it.view, *hand, it.coefficients.clone()).await == it.expected, "a wrong sum");
             };
             join_all(questions.iter().map(check)).await;
         }
@@ -216,5 +217,52 @@ async fn a_hands_answer_is_the_sum_over_its_own_stripes_while_piles_are_packed_a
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         assert_eq!((piece.strong_count(), scan.packing().pieces), (0, 0));
+    }
+}
+
+#[tokio::test]
+async fn an_answer_over_some_runs_is_their_sum_while_they_are_packed_and_change() {
+    for threads in [0, 3] {
+        let mut rng = StdRng::seed_from_u64(threads as u64);
+        let (scan, mut view, mut views) = (PileScan::of_runs(&Scanner::new(threads), 2, 256), View::default(), vec![]);
+        for size in [50, 3 * RUN + 13, 4 * RUN, RUN + 1] {
+            view.resize(size);
+            for place in 0..size {
+                if view.get(place).is_none() || rng.random_bool(0.03) {
+                    let mut bytes = [0; 2 * 256];
+                    rng.fill_bytes(&mut bytes);
+                    view.set(place, rng.random_bool(0.98).then(|| Arc::new(Piece(Resident::new(&bytes)))));
+                }
+            }
+            views.push(Arc::new(view.clone()));
+            scan.prepare(views.last().unwrap());
+
+            let questions = Vec::from_iter((0..8).map(|_| {
+                let (view, mut expected) = (views[rng.random_range(0..views.len())].clone(), vec![0; 2 * 256]);
+                let mut by_run = Vec::new();
+                for run in 0..5 {
+                    let (length, is_covered) = (rng.random_range(0..=RUN), rng.random_bool(0.6));
+                    let lanes = Vec::from_iter((0..2).map(|_| Vec::from_iter((0..length).map(|_| rng.random()))));
+                    let own =
+                        (0..length).filter(|_| is_covered).filter_map(|nth| Some((nth, view.get(run * RUN + nth)?)));
+                    for (nth, piece) in own {
+                        let terms =
+                            piece.0.read().into_iter().enumerate().map(|(at, it)| mul(lanes[at / 256][nth], it));
+                        expected.iter_mut().zip(terms).for_each(|(sum, term)| *sum ^= term);
+                    }
+                    by_run.extend(is_covered.then_some((run, lanes)));
+                }
+                (view, by_run, expected)
+            }));
+            let scan = &scan;
+            let check = |(view, by_run, expected)| async move {
+                assert!(scan.answer_into(&view, by_run, vec![7; 100]).await == expected, "a wrong sum");
+            };
+            join_all(questions.into_iter().map(check)).await;
+        }
+        while scan.packing().is_under_way {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        assert!((RUN * 9 / 10..=RUN).contains(&scan.packing().pieces), "the runs that went leave nothing packed");
     }
 }

@@ -37,6 +37,8 @@ pub struct Update {
 pub struct Changes {
     /// Names the holding.
     pub holding: u64,
+    /// Whether its pieces are those of wide rows, and not of documents.
+    pub is_shelf: bool,
     /// The lanes of each piece.
     pub lanes: usize,
     /// The most bytes that the part has of a lane.
@@ -88,16 +90,28 @@ pub struct Sum {
     pub view: u64,
     /// Queries are numbered as they come.
     pub query: u64,
-    /// How to expand the factors.
+    /// How to expand factors, and to make sums.
     pub scheme: Scheme,
-    /// How many stripes they span.
-    pub stripes: usize,
-    /// The finished query.
-    pub factors: Bytes,
+    /// What each piece is multiplied by.
+    pub coefficients: Coefficients,
     /// The sums that are wanted.
     pub widths: Widths,
     /// Earlier queries of which no more will be.
     pub finished: Vec<u64>,
+}
+
+/// Those of one query.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Coefficients {
+    /// For documents.
+    Factors {
+        /// How many stripes they span.
+        stripes: usize,
+        /// The finished query.
+        factors: Bytes,
+    },
+    /// For a shelf. Each is a [run](lanternfold_server::scan::RUN)'s number, and place by place the coefficient in each lane.
+    Runs(Vec<(usize, Bytes)>),
 }
 
 /// One part of some sums.

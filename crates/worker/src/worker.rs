@@ -10,11 +10,11 @@ use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Credential, Digest, PublicKey, Signed};
 use lanternfold_protocol::{Refusal, offload};
 use lanternfold_scheme::Widths;
-use lanternfold_server::scan::{Resident, Scan, Scannable, View};
+use lanternfold_server::scan::{PileScan, Resident, Scan, Scannable, Scanner, View};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::messages::{Changes, LEASE, Order, Report, Sum, Summed, Update};
+use crate::messages::{Changes, Coefficients, LEASE, Order, Report, Sum, Summed, Update};
 
 const MOST_REQUEST_BYTES: usize = 1 << 30;
 const MOST_STRIPES: usize = 1 << 24;
@@ -31,6 +31,7 @@ pub type OpenScan = Box<dyn Fn(usize, usize, usize) -> Arc<dyn Scan<PartOfPiece>
 pub struct Worker {
     server: PublicKey,
     memory_bytes: Option<u64>,
+    threads: Scanner,
     open_scan: OpenScan,
     /// The session and its next step. Held while an update is carried out.
     session: Mutex<Option<(u64, u64)>>,
@@ -45,10 +46,15 @@ pub struct PartOfPiece(Resident);
 struct Holding {
     lanes: usize,
     width: usize,
-    scan: Arc<dyn Scan<PartOfPiece>>,
+    scan: Kind,
     pieces: Mutex<HashMap<Digest, Arc<PartOfPiece>>>,
     views: Mutex<BTreeMap<u64, Arc<View<PartOfPiece>>>>,
     kept: Mutex<Kept>,
+}
+
+enum Kind {
+    Documents(Arc<dyn Scan<PartOfPiece>>),
+    Shelf(PileScan<PartOfPiece>),
 }
 
 /// The totals of recent queries. They only save a second scan.
@@ -62,10 +68,10 @@ struct Kept {
 pub struct OwnServer(Arc<Worker>);
 
 impl Worker {
-    /// An empty worker for the server with this key.
-    pub fn new(server: PublicKey, memory_bytes: Option<u64>, open_scan: OpenScan) -> Arc<Self> {
+    /// An empty worker for the server with this key. It scans documents with what it opens, and wide rows on `threads`.
+    pub fn new(server: PublicKey, memory_bytes: Option<u64>, threads: Scanner, open_scan: OpenScan) -> Arc<Self> {
         let (session, updated_at, holdings) = Default::default();
-        Arc::new(Self { server, memory_bytes, open_scan, session, updated_at, holdings })
+        Arc::new(Self { server, memory_bytes, threads, open_scan, session, updated_at, holdings })
     }
 
     /// Forgets what has grown old, for ever.
@@ -116,10 +122,18 @@ impl Worker {
         Ok(())
     }
 
-    fn open(&self, &Changes { holding: id, lanes, width, bytes, .. }: &Changes) -> Result<Arc<Holding>, Refusal> {
+    fn open(
+        &self,
+        &Changes { holding: id, is_shelf, lanes, width, bytes, .. }: &Changes,
+    ) -> Result<Arc<Holding>, Refusal> {
         require((1..=Widths::MOST).contains(&lanes) && (1..=MOST_WIDTH).contains(&width))?;
-        tracing::info!(bytes, "taking a part of the shard");
-        let (scan, (pieces, views, kept)) = ((self.open_scan)(lanes, width, bytes), Default::default());
+        let scan = if is_shelf {
+            Kind::Shelf(PileScan::of_runs(&self.threads, lanes, width))
+        } else {
+            tracing::info!(bytes, "taking a part of the shard");
+            Kind::Documents((self.open_scan)(lanes, width, bytes))
+        };
+        let (pieces, views, kept) = Default::default();
         let holding = Arc::new(Holding { lanes, width, scan, pieces, views, kept });
         self.holdings.lock().insert(id, holding.clone());
         Ok(holding)
@@ -127,7 +141,7 @@ impl Worker {
 
     fn report(&self) -> Report {
         let holdings = self.holdings.lock();
-        let scans = || holdings.values().map(|holding| &holding.scan);
+        let scans = || holdings.values().filter_map(|holding| holding.scan.of_documents());
         Report {
             memory_bytes: self.memory_bytes,
             turn: scans().map(|scan| scan.expected_turn()).max().unwrap_or_default(),
@@ -137,12 +151,11 @@ impl Worker {
     }
 
     async fn sum(&self, sum: Sum) -> Result<Summed, Refusal> {
-        let Sum { query, scheme, stripes, widths, .. } = sum;
+        let Sum { query, scheme, widths, .. } = sum;
         let holding = self.holdings.lock().get(&sum.holding).cloned().ok_or(Refusal::Missing)?;
-        require(scheme.lanes == holding.lanes && stripes <= MOST_STRIPES)?;
-        require(widths.iter().all(|width| width <= scheme.lanes))?;
-        let summed =
-            |lanes: &[u8]| Summed { turn: holding.scan.expected_turn(), sums: scheme.sums(lanes, widths).into() };
+        require(scheme.lanes == holding.lanes && widths.iter().all(|width| width <= scheme.lanes))?;
+        let turn = || holding.scan.of_documents().map(|scan| scan.expected_turn()).unwrap_or_default();
+        let summed = |lanes: &[u8]| Summed { turn: turn(), sums: scheme.sums(lanes, widths).into() };
         let buffer = {
             let mut kept = holding.kept.lock();
             sum.finished.iter().for_each(|&query| kept.release(query));
@@ -152,8 +165,18 @@ impl Worker {
             kept.spare.pop().unwrap_or_default()
         };
         let view = holding.views.lock().get(&sum.view).cloned().ok_or(Refusal::Missing)?;
-        let coefficients = scheme.expand(&Vec::from(sum.factors).into(), stripes).map_err(|_| Refusal::Malformed)?;
-        let lanes = holding.scan.answer_into(view, coefficients, buffer).await;
+        let lanes = match (&holding.scan, sum.coefficients) {
+            (Kind::Documents(scan), Coefficients::Factors { stripes, factors }) if stripes <= MOST_STRIPES => {
+                let coefficients = scheme.expand(&Vec::from(factors).into(), stripes);
+                scan.answer_into(view, coefficients.map_err(|_| Refusal::Malformed)?, buffer).await
+            }
+            (Kind::Shelf(scan), Coefficients::Runs(runs)) if runs.is_sorted_by(|one, next| one.0 < next.0) => {
+                let lane = |run: &Bytes, lane| run.iter().skip(lane).step_by(scheme.lanes).copied().collect();
+                let by_lane = |(number, run)| (number, (0..scheme.lanes).map(|nth| lane(&run, nth)).collect());
+                scan.answer_into(&view, runs.into_iter().map(by_lane).collect(), buffer).await
+            }
+            _ => return Err(Refusal::Malformed),
+        };
         let summed = summed(&lanes);
         holding.kept.lock().keep(query, lanes);
         Ok(summed)
@@ -187,6 +210,19 @@ impl Holding {
             self.scan.prepare(newest.unwrap_or_default());
         }
         Ok(())
+    }
+}
+
+impl Kind {
+    fn of_documents(&self) -> Option<&Arc<dyn Scan<PartOfPiece>>> {
+        if let Self::Documents(scan) = self { Some(scan) } else { None }
+    }
+
+    fn prepare(&self, view: Arc<View<PartOfPiece>>) {
+        match self {
+            Self::Documents(scan) => scan.prepare(view),
+            Self::Shelf(scan) => scan.prepare(&view),
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use lanternfold_protocol::{Network, Refusal};
 use lanternfold_scheme::Settings;
 use lanternfold_server::scan::{RegionScan, Scanner};
 use lanternfold_worker::Worker;
-use lanternfold_worker::messages::{Changes, NewView, Order, Sum, Summed, Update};
+use lanternfold_worker::messages::{Changes, Coefficients, NewView, Order, Sum, Summed, Update};
 
 /// A running worker, and its server's key.
 fn start() -> (Node, SigningKey) {
@@ -19,6 +19,7 @@ fn start() -> (Node, SigningKey) {
     let worker = Worker::new(
         server.public(),
         None,
+        Scanner::new(1),
         Box::new(|lanes, width, _| Arc::new(RegionScan::new(&Scanner::new(1), lanes, width))),
     );
     tokio::spawn(async move { serve(listener, &key, worker, std::future::pending()).await });
@@ -40,11 +41,15 @@ fn update(step: u64, changes: Changes) -> Order {
     Order::Update(Update { session: 1, step, holdings: vec![changes] })
 }
 
+fn factors(stripes: usize) -> Coefficients {
+    Coefficients::Factors { stripes, factors: vec![1].into() }
+}
+
 /// Asks for that piece, times 1.
 fn sum() -> Sum {
     let scheme = Settings { lanes: 1, axes: 1, ..Settings::default() }.try_into().unwrap();
-    let (factors, widths) = (vec![1].into(), [1].into_iter().collect());
-    Sum { holding: 1, view: 1, query: rand::random(), scheme, stripes: 1, factors, widths, finished: Vec::new() }
+    let (coefficients, widths) = (factors(1), [1].into_iter().collect());
+    Sum { holding: 1, view: 1, query: rand::random(), scheme, coefficients, widths, finished: Vec::new() }
 }
 
 #[tokio::test]
@@ -84,7 +89,8 @@ async fn orders_that_make_no_sense_are_refused() {
     call(&worker, &server, update(0, changes(7))).await.unwrap();
     for bad in [
         Sum { view: 2, ..sum() },
-        Sum { stripes: 2, ..sum() },
+        Sum { coefficients: factors(2), ..sum() },
+        Sum { coefficients: Coefficients::Runs(Vec::new()), ..sum() },
         Sum { widths: [2].into_iter().collect(), ..sum() },
         Sum { scheme: Default::default(), ..sum() },
     ] {

@@ -89,7 +89,7 @@ fn serve_with_a_worker(meddler: Meddler) {
 impl Line {
     fn new(meddler: Meddler) -> Self {
         let open_scan = Box::new(|lanes, width, _| Arc::new(RegionScan::new(&Scanner::new(0), lanes, width)) as _);
-        Self(Worker::new(FOUNDING.keys[0].public(), None, open_scan), meddler)
+        Self(Worker::new(FOUNDING.keys[0].public(), None, Scanner::new(0), open_scan), meddler)
     }
 }
 

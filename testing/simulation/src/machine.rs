@@ -50,10 +50,11 @@ pub struct State {
     pub works_for: Option<PublicKey>,
     pub worker: Option<Arc<Worker>>,
     pub scans_wrongly: bool,
+    pub sums_ranges_wrongly: bool,
     /// Of the view that its own scan was last told to prepare.
     pub prepared_stripes: usize,
     pub cannot_store_rosters: bool,
-    /// What a librarian is told at its start.
+    /// What a librarian or a worker is told at its start.
     pub memory_kib: Option<u64>,
     /// The roster that the node was set up with.
     pub given: Option<Signed<Roster>>,

@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::library::Library;
 use crate::machine::{Machine, Process, Step};
+use crate::workers::Fallible;
 use crate::{dice, outages, report};
 
 /// The waits after a first SYN and after its repeat, which together make the transport's limit on connecting.
@@ -160,7 +161,7 @@ impl Line {
         let (process, worker) = (to.process()?, to.state.lock().worker.clone());
         let ((mut ours, theirs), credential) = (End::pair(from, to), self.dialer.credential.clone());
         match worker {
-            Some(worker) => process.spawn(serve(worker, credential, theirs)),
+            Some(worker) => process.spawn(serve(Arc::new(Fallible(worker, to.clone())), credential, theirs)),
             None => process.spawn(serve(to.state.lock().access.clone()?, credential, theirs)),
         };
         // The handshake, which a paused process does not answer.

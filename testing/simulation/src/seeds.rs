@@ -35,9 +35,10 @@ const CHANGING_KEYS: Family = Family { name: "changing-keys", run: with_changing
 const ADMINS: Family = Family { name: "admins", run: undoing::at_random, seeds: 100 };
 const ATTRITION: Family = Family { name: "attrition", run: attrition::at_random, seeds: 60 };
 const WORKERS: Family = Family { name: "workers", run: workers::at_random, seeds: 60 };
+const SHELVES: Family = Family { name: "shelves", run: workers::with_long_documents, seeds: 20 };
 const LARGE: Family = Family { name: "large", run: with_look_ups, seeds: 140 };
 
-const FAMILIES: [Family; 14] = [
+const FAMILIES: [Family; 15] = [
     USUAL,
     MANY_RELAYS,
     HOSTILE,
@@ -51,6 +52,7 @@ const FAMILIES: [Family; 14] = [
     ADMINS,
     ATTRITION,
     WORKERS,
+    SHELVES,
     LARGE,
 ];
 
@@ -174,6 +176,11 @@ fn seeds_with_every_disk_lost_in_time_keep_the_promises() {
 #[test]
 fn seeds_with_workers_keep_the_promises() {
     WORKERS.search().reaches(10, &["faults of workers", "lists of workers changed", "servers left without workers"]);
+}
+
+#[test]
+fn seeds_with_long_documents_on_workers_keep_the_promises() {
+    SHELVES.search().reaches(10, &["faults of workers", "ranges summed by workers"]);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Servers that scan on workers. While a server has one to spare, nothing that befalls a worker excuses anything.
 
+mod shelves;
 mod stories;
 
 use std::num::NonZero;
@@ -13,6 +14,7 @@ use lanternfold_server::scan::{RegionScan, Scan, Scanner};
 use lanternfold_worker::{Crew, Worker};
 use tokio::time::{Instant, sleep, timeout_at};
 
+pub use self::shelves::Fallible;
 use crate::faults::{Faults, MachineFault, inject, restore};
 use crate::library::Library;
 use crate::machine::{Machine, Process};
@@ -37,9 +39,18 @@ const FAULTS: [WorkerFault; 8] = {
 
 /// The usual load and faults, while every operator keeps changing its workers, and they fail one at a time.
 pub fn at_random(seed: u64) -> Report {
+    run_with(seed, false)
+}
+
+/// The same, where some of the documents are long.
+pub fn with_long_documents(seed: u64) -> Report {
+    run_with(seed, true)
+}
+
+fn run_with(seed: u64, long_documents: bool) -> Report {
     run(
         seed,
-        || Shape { has_workers: true, ..Shape::draw() },
+        || Shape { has_workers: true, long_documents, ..Shape::draw() },
         async |load| {
             let (library, end) = (&load.library, Instant::now() + dice::millis(12_000..=30_000));
             let operators = join_all(library.servers().into_iter().map(|server| operate(library, server, end)));
@@ -126,7 +137,8 @@ pub async fn run_worker(process: Arc<Process>, server: PublicKey) {
             batch: Arc::default(),
         })
     };
-    let worker = Worker::new(server, None, Box::new(open));
+    let memory_bytes = process.machine.state.lock().memory_kib.map(|kib| kib << 10);
+    let worker = Worker::new(server, memory_bytes, Scanner::new(0), Box::new(open));
     process.machine.state.lock().worker = Some(worker.clone());
     worker.run().await;
 }

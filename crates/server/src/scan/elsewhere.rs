@@ -13,6 +13,28 @@ use crate::scan::View;
 pub trait Elsewhere<P>: Send + Sync {
     /// Takes a finished query over so many stripes of `view`. The work begins when sums are asked for.
     fn begin(self: Arc<Self>, view: Arc<View<P>>, scheme: Scheme, query: Query, stripes: usize) -> Arc<dyn FarLanes>;
+
+    /// The same for one range of a long read. It takes those of the `terms` whose pieces it holds, if any, and leaves the rest.
+    fn begin_range(self: Arc<Self>, scheme: Scheme, terms: &mut Vec<Term>) -> Option<Arc<dyn FarLanes>>;
+}
+
+/// A piece of a wide row, as one query has it.
+pub struct Term {
+    /// Which piece.
+    pub root: Digest,
+    /// Its coefficient in each lane, and then zeros.
+    pub by_lane: [u8; Widths::MOST],
+}
+
+/// A piece of a wide row that is worth holding in memory.
+#[derive(Clone, Copy)]
+pub struct WidePiece {
+    /// Which piece.
+    pub root: Digest,
+    /// The one range that takes it in, unless several do.
+    pub range: Option<u16>,
+    /// About how long it is.
+    pub length: usize,
 }
 
 /// One query's total for each lane, which stays where it was made.
@@ -37,9 +59,25 @@ pub trait Shard: Send + Sync {
     /// A piece's lanes, end to end and verified, unless they cannot be had just now.
     async fn read(&self, root: Digest) -> Option<Bytes>;
 
+    /// The pieces that are here of the rows which the shorter long reads cover, the oldest first.
+    async fn wide_pieces(&self) -> Vec<WidePiece>;
+
+    /// As [`Self::read`], for one of those.
+    async fn read_wide(&self, root: Digest) -> Option<Bytes>;
+
     /// Frees the memory that pieces take. Views that are made from now on cannot be scanned here.
     fn leave_on_disk(&self);
 
     /// Returns once all whole views can be scanned here again.
     async fn bring_to_memory(&self);
+}
+
+impl Stored for WidePiece {
+    fn root(&self) -> Digest {
+        self.root
+    }
+
+    fn length(&self) -> usize {
+        self.length
+    }
 }

@@ -37,6 +37,8 @@ pub struct Leases {
     dropped: BTreeMap<RowId, Dropped>,
     /// The rows of earlier snapshots are not known.
     oldest: u64,
+    /// How often rows have come or gone, and the last snapshot in which any did.
+    changes: (u64, u64),
     shelved: BTreeMap<(NameTag, [u8; 16]), Shelf>,
     /// When each name was last purged. `None` stands for any, where commits were passed over.
     purged: BTreeMap<Option<NameTag>, Instant>,
@@ -73,12 +75,17 @@ impl Leases {
         wide.iter().flat_map(|(_, row)| &row.roots).for_each(|&root| volumes.need(root));
         self.rows = wide.iter().map(|(id, row)| (id, (row.clone(), row.slots()))).collect();
         (self.dropped, self.oldest) = (BTreeMap::new(), wide.last_drop());
+        let last_added = self.rows.keys().next_back().map_or(0, |id| id.added);
+        self.changes = (self.changes.0 + 1, last_added.max(self.oldest));
     }
 
     /// Returns whether it drops a piece that was missing. If it `is_from_before_the_start`, nothing tells how long ago it deleted
     /// what it did.
     pub fn apply(&mut self, commit: &Commit, is_from_before_the_start: bool, volumes: &mut Volumes) -> bool {
         let missing = volumes.missing();
+        if commit.wide.dropped.len() + commit.wide.added.len() > 0 {
+            self.changes = (self.changes.0 + 1, commit.number);
+        }
         for id in &commit.wide.dropped {
             if let Some((row, _)) = self.rows.get(id).filter(|_| !self.dropped.contains_key(id)) {
                 row.roots.iter().for_each(|&root| volumes.release(root));
@@ -161,6 +168,18 @@ impl Leases {
         self.purged.retain(|_, at| at.elapsed() < HOLD_LIFETIME);
         let leased = self.dropped.iter().filter(|(_, it)| it.is_leased).flat_map(|(id, _)| &self.rows[id].0.roots);
         leased.chain(self.shelved.values().flat_map(|(roots, _)| roots.keys())).copied()
+    }
+
+    /// Tells the newest snapshot's rows from any that were before. `None` unless this snapshot has the same.
+    pub fn version(&self, snapshot: u64) -> Option<u64> {
+        (snapshot >= self.changes.1).then_some(self.changes.0)
+    }
+
+    /// The newest snapshot's rows in the classes that come within seconds.
+    pub fn short_rows(&self) -> Vec<Arc<WideRow>> {
+        let short =
+            self.rows.iter().filter(|(_, (row, slots))| *slots <= Limits::ENCLOSED_SLOTS && row.kept_by.is_none());
+        short.filter(|(id, _)| !self.dropped.contains_key(id)).map(|(_, (row, _))| row.clone()).collect()
     }
 
     /// `None` if the lease on any of them has run out.

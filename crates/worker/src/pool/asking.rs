@@ -1,5 +1,6 @@
 //! One query among the workers: who is asked, when somebody else is too, and whether what they say is right.
 
+use std::any::Any;
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
@@ -11,15 +12,15 @@ use futures::stream::FuturesUnordered;
 use lanternfold_protocol::timing::{CONNECT_LIMIT, QUERY_LIFETIME, QUICK_CALL, RETRY_PAUSE};
 use lanternfold_protocol::trust::encoding::{decode_sharing, encode};
 use lanternfold_protocol::{Refusal, offload};
-use lanternfold_scheme::{Fingerprint, FingerprintTable, Part, Query, Scheme, Widths};
-use lanternfold_server::scan::{Elsewhere, FarLanes, View};
+use lanternfold_scheme::{Fingerprint, Part, Query, Scheme, WeightedSum, Widths};
+use lanternfold_server::scan::{Elsewhere, FarLanes, RUN, Term, View};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::editions::{Edition, Fingerprints};
-use super::machine::{Holding, Machine, WEIGHT};
+use super::editions::{Edition, Fingerprints, Sketch};
+use super::machine::{Holding, Machine, Sent, WEIGHT};
 use super::{Piece, Pool};
-use crate::messages::{Order, Sum, Summed};
+use crate::messages::{Coefficients, Order, Sum, Summed};
 
 /// A burst of queries makes every worker late, and must not double itself. So each scan earns this much of a hedge.
 const HEDGES_FOR_A_SCAN: f64 = 0.1;
@@ -30,10 +31,9 @@ struct Asking<P> {
     number: u64,
     edition: Arc<Edition>,
     /// Keeps the edition on the workers.
-    _view: Arc<View<P>>,
+    _view: Arc<dyn Any + Send + Sync>,
     scheme: Scheme,
-    query: Query,
-    stripes: usize,
+    coefficients: Coefficients,
     /// What each lane's total must come to.
     expected: OnceLock<Option<Fingerprints>>,
     /// Those that have scanned for it, and so have its totals.
@@ -73,9 +73,35 @@ struct Outstanding<'a> {
 impl<P: Piece> Elsewhere<P> for Pool<P> {
     fn begin(self: Arc<Self>, view: Arc<View<P>>, scheme: Scheme, query: Query, stripes: usize) -> Arc<dyn FarLanes> {
         let (number, edition) = (self.queries.fetch_add(1, Relaxed), self.editions.lock().of(&view));
+        let factors = Bytes::copy_from_slice(query.as_bytes());
+        self.open(number, (edition, view), scheme, Coefficients::Factors { stripes, factors })
+    }
+
+    fn begin_range(self: Arc<Self>, scheme: Scheme, terms: &mut Vec<Term>) -> Option<Arc<dyn FarLanes>> {
+        if !self.state.lock().have_enough_shelves(Holding::is_loaded) {
+            return None;
+        }
+        let (edition, shelf) = {
+            let shelves = &mut *self.shelves.lock();
+            (shelves.editions.of(&shelves.newest.view), shelves.newest.clone())
+        };
+        let runs = Vec::from_iter(shelf.take(terms, self.lanes).into_iter().map(|(number, run)| (number, run.into())));
+        let (number, view) = (self.ranges.fetch_add(1, Relaxed), shelf.view.clone());
+        (!runs.is_empty()).then(|| self.open(number, (edition, view), scheme, Coefficients::Runs(runs)))
+    }
+}
+
+impl<P: Piece> Pool<P> {
+    fn open(
+        self: Arc<Self>,
+        number: u64,
+        (edition, _view): (Arc<Edition>, Arc<dyn Any + Send + Sync>),
+        scheme: Scheme,
+        coefficients: Coefficients,
+    ) -> Arc<dyn FarLanes> {
         self.open_queries.fetch_add(1, Relaxed);
         let (expected, scanned) = Default::default();
-        Arc::new(Asking { pool: self, number, edition, _view: view, scheme, query, stripes, expected, scanned })
+        Arc::new(Asking { pool: self, number, edition, _view, scheme, coefficients, expected, scanned })
     }
 }
 
@@ -88,9 +114,9 @@ impl<P: Piece> FarLanes for Asking<P> {
         while Instant::now() < deadline {
             let fed = self.pool.fed.notified();
             let now = Instant::now();
-            asked.iter_mut().for_each(|one| self.pool.reconsider(one, now));
+            asked.iter_mut().for_each(|one| self.reconsider(one, now));
             for holding in self.choose(&asked) {
-                let late_at = now + 2 * self.pool.pace.lock().usual_wait + QUICK_CALL;
+                let late_at = now + 2 * self.pace().lock().usual_wait + QUICK_CALL;
                 asked.push(Asked { holding: holding.clone(), reply: Reply::Due(late_at) });
                 calls.push(self.ask(holding, widths));
             }
@@ -137,11 +163,21 @@ impl<P> Pool<P> {
             None => Err(Refusal::Unavailable("a server has lost all of its workers".into())),
         }
     }
+}
+
+impl<P> Asking<P> {
+    fn is_range(&self) -> bool {
+        matches!(self.coefficients, Coefficients::Runs(_))
+    }
+
+    fn pace(&self) -> &Mutex<Pace> {
+        &self.pool.paces[usize::from(self.is_range())]
+    }
 
     /// Stops counting on a reply that is overdue, if its worker has fallen silent or a hedge can be afforded.
     fn reconsider(&self, asked: &mut Asked, now: Instant) {
         if matches!(asked.reply, Reply::Due(at) if at <= now) {
-            let mut pace = self.pace.lock();
+            let mut pace = self.pace().lock();
             asked.reply = if asked.holding.machine.link.health().is_doubtful() {
                 Reply::Late
             } else if pace.hedges < MOST_HEDGES_ON_CREDIT {
@@ -172,7 +208,9 @@ impl<P: Piece> Asking<P> {
         if coming.iter().any(|part| suffice(&coming, part.slices)) {
             return Vec::new();
         }
-        let mut free = self.pool.state.lock().holdings.clone();
+        let of_its_kind =
+            |holding: &Arc<Holding>| if self.is_range() { holding.shelf.clone() } else { Some(holding.clone()) };
+        let mut free = Vec::from_iter(self.pool.state.lock().holdings.iter().filter_map(of_its_kind));
         free.retain(|holding| {
             holding.has(self.edition.id)
                 && holding.machine.state.lock().report().is_some()
@@ -200,12 +238,13 @@ impl<P: Piece> Asking<P> {
             view: self.edition.id,
             query: self.number,
             scheme: self.scheme,
-            stripes: self.stripes,
-            factors: Bytes::copy_from_slice(self.query.as_bytes()),
+            coefficients: self.coefficients.clone(),
             widths,
             finished: std::mem::take(&mut holding.finished.lock()),
         };
-        let mut scan = (!self.has_scanned(&holding)).then(|| Outstanding::begin(&machine));
+        let (is_scan, since) = (!self.has_scanned(&holding), Instant::now());
+        // A range takes ten times as long, which says nothing of the worker.
+        let mut outstanding = (is_scan && !self.is_range()).then(|| Outstanding::begin(&machine));
         let reply = machine.link.call(encode(&Order::Sum(sum)).into()).await;
         let Summed { turn, sums } = match reply.and_then(|reply| Ok(decode_sharing(&reply)?)) {
             Ok(summed) => summed,
@@ -218,12 +257,14 @@ impl<P: Piece> Asking<P> {
             self.pool.note_wrong(&holding);
             return (holding, None);
         }
-        machine.state.lock().note_turn(turn);
-        if let Some(scan) = &mut scan {
-            scan.has_ended = true;
+        if !self.is_range() {
+            machine.state.lock().note_turn(turn);
+        }
+        if is_scan {
+            outstanding.iter_mut().for_each(|scan| scan.has_ended = true);
             self.scanned.lock().push(Arc::downgrade(&holding));
-            let Pace { usual_wait, hedges } = &mut *self.pool.pace.lock();
-            *usual_wait = usual_wait.mul_f64(1.0 - WEIGHT) + scan.since.elapsed().mul_f64(WEIGHT);
+            let Pace { usual_wait, hedges } = &mut *self.pace().lock();
+            *usual_wait = usual_wait.mul_f64(1.0 - WEIGHT) + since.elapsed().mul_f64(WEIGHT);
             *hedges = (*hedges - HEDGES_FOR_A_SCAN).max(0.0);
         }
         (holding, Some(sums))
@@ -235,24 +276,50 @@ impl<P: Piece> Asking<P> {
 
     /// The whole sums if they are right, and otherwise those whose parts are not.
     fn join(&self, replies: &[(Arc<Holding>, Bytes)], widths: Widths) -> Result<Vec<u8>, Vec<Arc<Holding>>> {
-        let scan = |table: &FingerprintTable| self.scheme.scan_fingerprints(&self.query, self.stripes, table).ok();
         let are_right = |sums: &[u8], lanes: &Fingerprints| {
             let of_sum = |width| lanes[..width].iter().fold(Fingerprint::default(), |sum, &lane| sum ^ lane);
             self.pool.fingerprints(sums, widths.len()).into_iter().eq(widths.iter().map(of_sum))
         };
         let parts: Vec<_> = replies.iter().map(|(holding, sums)| (holding.part, sums)).collect();
         let sums = Part::join(&parts, self.pool.width);
-        let expected = self.expected.get_or_init(|| scan(&*self.edition.table(self.pool.lanes)?));
+        let expected = self.expected.get_or_init(|| self.expect(None));
         if expected.as_ref().is_some_and(|lanes| are_right(&sums, lanes)) {
             return Ok(sums);
         }
         let is_wrong = |(holding, sums): &&(Arc<Holding>, Bytes)| {
-            let pieces = holding.pieces.lock();
-            let table = self.edition.tabulate(self.pool.lanes, |sketch| Some(&pieces.get(&sketch.root)?.1));
-            table.as_ref().and_then(scan).is_some_and(|lanes| !are_right(sums, &lanes))
+            self.expect(Some(holding)).is_some_and(|lanes| !are_right(sums, &lanes))
         };
         Err(replies.iter().filter(is_wrong).map(|(holding, _)| holding.clone()).collect())
     }
+
+    /// What each lane's total must come to, for the whole or for one holding's part. `None` if some fingerprints are lacking.
+    fn expect(&self, holding: Option<&Holding>) -> Option<Fingerprints> {
+        let (lanes, parts) = (self.pool.lanes, holding.map(|holding| holding.pieces.lock()));
+        let parts = parts.as_deref();
+        match &self.coefficients {
+            Coefficients::Factors { stripes, factors } => {
+                let table = match parts {
+                    Some(_) => self.edition.tabulate(lanes, |sketch| fingerprints_of(sketch, parts))?.into(),
+                    None => self.edition.table(lanes)?,
+                };
+                self.scheme.scan_fingerprints(&factors.to_vec().into(), *stripes, &table).ok()
+            }
+            Coefficients::Runs(runs) => {
+                let mut totals = vec![WeightedSum::default(); lanes];
+                for (place, weights) in runs.iter().flat_map(|(number, run)| (number * RUN..).zip(run.chunks(lanes))) {
+                    let Some(sketch) = self.edition.view.get(place) else { continue };
+                    let terms = weights.iter().zip(fingerprints_of(sketch, parts)?);
+                    totals.iter_mut().zip(terms).for_each(|(total, (&weight, &lane))| total.add(weight, lane));
+                }
+                Some(totals.into_iter().map(WeightedSum::total).collect())
+            }
+        }
+    }
+}
+
+/// Of one of these `parts`, or else of the whole piece.
+fn fingerprints_of<'a>(sketch: &'a Sketch, parts: Option<&'a Sent>) -> Option<&'a Fingerprints> {
+    parts.map_or_else(|| sketch.fingerprints.get(), |parts| Some(&parts.get(&sketch.root)?.1))
 }
 
 /// As many replies of different parts as it takes, if there are.

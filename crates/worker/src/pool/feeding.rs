@@ -56,8 +56,11 @@ impl<P: Piece> Pool<P> {
             machine.state.lock().holdings.retain(|holding| holding.strong_count() > 0);
             let (held, before) = (machine.state.lock().holdings.clone(), feeds.len());
             let mut holdings = Vec::new();
+            let lacks_documents = held.iter().filter_map(Weak::upgrade).any(|it| !it.is_shelf() && !it.is_loaded());
             for holding in held.iter().filter_map(Weak::upgrade) {
-                holdings.push(self.changes(&holding, feeds.entry(holding.id).or_insert_with(Feed::new), shard).await);
+                let most = if holding.is_shelf() && lacks_documents { 0 } else { PIECES_IN_AN_UPDATE };
+                let feed = feeds.entry(holding.id).or_insert_with(Feed::new);
+                holdings.push(self.changes(&holding, feed, most, shard).await);
             }
             feeds.retain(|&id, _| holdings.iter().any(|changes| changes.holding == id));
             if self.dismiss(machine, before + feeds.len() > 0) {
@@ -96,12 +99,20 @@ impl<P: Piece> Pool<P> {
         report.map(drop)
     }
 
-    /// What to send next, which from now on counts as sent.
-    async fn changes(self: &Arc<Self>, holding: &Arc<Holding>, feed: &mut Feed, shard: &dyn Shard) -> Changes {
-        let wanted = self.editions.lock().wanted();
+    /// What to send next, which from now on counts as sent. It has at `most` so many pieces.
+    async fn changes(
+        self: &Arc<Self>,
+        holding: &Arc<Holding>,
+        feed: &mut Feed,
+        most: usize,
+        shard: &dyn Shard,
+    ) -> Changes {
+        let is_shelf = holding.is_shelf();
+        let wanted = if is_shelf { self.shelves.lock().editions.wanted() } else { self.editions.lock().wanted() };
         let is_dropped = |id: &u64| wanted.iter().all(|edition| edition.id != *id);
         let mut changes = Changes {
             holding: holding.id,
+            is_shelf,
             lanes: self.lanes,
             width: holding.part.width(self.width),
             bytes: wanted.first().map_or(0, |newest| newest.bytes / usize::from(holding.part.slices)),
@@ -121,7 +132,7 @@ impl<P: Piece> Pool<P> {
             if feed.backlog.is_empty() {
                 feed.backlog = holding.lacking(edition, base);
             }
-            let count = feed.backlog.len().min(PIECES_IN_AN_UPDATE - changes.pieces.len());
+            let count = feed.backlog.len().min(most - changes.pieces.len());
             let sketches = feed.backlog.drain(..count).filter_map(|sketch| sketch.upgrade());
             let cuts: Vec<_> = sketches.map(|sketch| self.clone().cut(holding.clone(), sketch, shard)).collect();
             let cuts: Vec<_> = futures::stream::iter(cuts).buffered(READ_AT_ONCE).collect().await;
@@ -145,7 +156,8 @@ impl<P: Piece> Pool<P> {
         shard: &dyn Shard,
     ) -> Option<(Digest, Bytes)> {
         let recent = self.recent.lock().entry(sketch.root);
-        let lanes = recent.get_or_try_init(async || shard.read(sketch.root).await.ok_or(())).await.ok()?.clone();
+        let read = || if holding.is_shelf() { shard.read_wide(sketch.root) } else { shard.read(sketch.root) };
+        let lanes = recent.get_or_try_init(async || read().await.ok_or(())).await.ok()?.clone();
         let cut = move || {
             let part = holding.part.of(&lanes, lanes.len() / self.lanes);
             sketch.fingerprints.get_or_init(|| self.fingerprints(&lanes, self.lanes));

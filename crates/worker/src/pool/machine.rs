@@ -43,24 +43,33 @@ pub struct MachineState {
     wait: Option<(f64, Instant)>,
 }
 
+/// The pieces that a holding has been sent, with the fingerprints of its part of them.
+pub type Sent = HashMap<Digest, (Weak<Sketch>, Fingerprints)>;
+
 /// One part of every piece, on one worker.
 pub struct Holding {
+    /// Its shelf's differs in the last bit.
     pub id: u64,
     pub machine: Arc<Machine>,
     pub part: Part,
+    /// The same part of the [shelf](super::shelf::Shelf), unless this is that.
+    pub shelf: Option<Arc<Self>>,
     /// The editions that the worker has confirmed. `None` until it has had a whole one.
     pub editions: Mutex<Option<BTreeSet<u64>>>,
-    /// The pieces that it has been sent, with the fingerprints of this part of them.
-    pub pieces: Mutex<HashMap<Digest, (Weak<Sketch>, Fingerprints)>>,
+    pub pieces: Mutex<Sent>,
     /// The queries whose totals it need not keep, until it is told.
     pub finished: Mutex<Vec<u64>>,
 }
 
 impl Machine {
     pub fn hold(self: &Arc<Self>, part: Part) -> Arc<Holding> {
-        let (editions, pieces, finished) = Default::default();
-        let holding = Arc::new(Holding { id: rand::random(), machine: self.clone(), part, editions, pieces, finished });
-        self.state.lock().holdings.push(Arc::downgrade(&holding));
+        let new = |id, shelf| {
+            let (editions, pieces, finished) = Default::default();
+            Arc::new(Holding { id, machine: self.clone(), part, shelf, editions, pieces, finished })
+        };
+        let id = rand::random();
+        let holding = new(id, Some(new(id ^ 1, None)));
+        self.state.lock().holdings.extend([&holding].into_iter().chain(&holding.shelf).map(Arc::downgrade));
         holding
     }
 
@@ -135,6 +144,10 @@ impl MachineState {
 }
 
 impl Holding {
+    pub fn is_shelf(&self) -> bool {
+        self.shelf.is_none()
+    }
+
     pub fn is_loaded(&self) -> bool {
         self.editions.lock().is_some()
     }

@@ -1,7 +1,8 @@
 //! The server's side: a scan that is done by workers while there are any, and by the server's own otherwise.
 //!
 //! `placement` decides who holds what, `feeding` sends it, and `asking` puts queries to them. `editions` and `machine` are
-//! what the three know of the shard and of the workers.
+//! what the three know of the shard and of the workers. Beside its part of the documents, each worker holds the same part of the
+//! `shelf`, which `shelving` keeps filled with wide rows.
 
 mod asking;
 mod editions;
@@ -9,6 +10,8 @@ mod feeding;
 mod machine;
 mod placement;
 mod scan;
+mod shelf;
+mod shelving;
 
 use std::num::NonZero;
 use std::sync::Arc;
@@ -32,6 +35,7 @@ use self::editions::{Editions, Fingerprints};
 use self::feeding::Recent;
 use self::machine::{Holding, Machine};
 use self::placement::{Candidate, Goal, Move, Placed, Placement};
+use self::shelving::Shelves;
 use crate::messages::{LEASE, Report};
 
 /// The workers that an operator has given a server.
@@ -55,9 +59,12 @@ pub struct Pool<P> {
     fingerprinter: Fingerprinter,
     state: Mutex<State>,
     editions: Mutex<Editions<P>>,
+    shelves: Mutex<Shelves>,
     recent: Mutex<Recent>,
-    pace: Mutex<Pace>,
+    /// For documents, and for ranges.
+    paces: [Mutex<Pace>; 2],
     queries: AtomicU64,
+    ranges: AtomicU64,
     /// Those of which workers may yet be asked for sums.
     open_queries: AtomicU64,
     wrong_sums: AtomicU64,
@@ -116,9 +123,11 @@ impl<P: Piece> Pool<P> {
                 leases_end: Instant::now(),
             }),
             editions: Mutex::new(Editions::new()),
+            shelves: Mutex::new(Shelves::new()),
             recent: Mutex::default(),
-            pace: Mutex::default(),
+            paces: Default::default(),
             queries: 0.into(),
+            ranges: 0.into(),
             open_queries: 0.into(),
             wrong_sums: 0.into(),
             changed: Notify::new(),
@@ -155,7 +164,8 @@ impl<P: Piece> Pool<P> {
 
     /// Keeps the workers supplied from `shard`, for ever.
     pub async fn run(self: Arc<Self>, shard: Arc<dyn Shard>) {
-        tokio::join!(biased; self.keep_placed(&*shard), self.keep_shard(&*shard), self.count_queries());
+        let shard = &*shard;
+        tokio::join!(biased; self.keep_placed(shard), self.keep_shard(shard), self.keep_shelf(shard), self.count_queries());
     }
 
     async fn keep_placed(self: &Arc<Self>, shard: &dyn Shard) {
@@ -199,7 +209,7 @@ impl<P: Piece> Pool<P> {
             sleep(CHORE_PAUSE).await;
             let rate = (self.queries.load(Relaxed) - before) as f64 / since.elapsed().as_secs_f64();
             self.recent.lock().expire();
-            self.pace.lock().forgive();
+            self.paces.iter().for_each(|pace| pace.lock().forgive());
             let mut state = self.state.lock();
             state.queries_a_second += (rate - state.queries_a_second) / 4.0;
         }
@@ -267,7 +277,7 @@ impl<P: Piece> Pool<P> {
     fn note_wrong(&self, holding: &Holding) {
         self.wrong_sums.fetch_add(1, Relaxed);
         // The other queries that it was scanning find the same.
-        if self.state.lock().holdings.extract_if(.., |other| other.id == holding.id).count() > 0 {
+        if self.state.lock().holdings.extract_if(.., |other| other.id | 1 == holding.id | 1).count() > 0 {
             tracing::error!(worker = holding.machine.node.address, "a worker answered wrongly; check its memory");
             holding.machine.state.lock().note_wrong();
             self.end_holdings_of(&holding.machine);

@@ -65,13 +65,17 @@ impl<P: Piece> Scan<P> for Pool<P> {
     }
 
     fn scanning(&self) -> Option<Scanning> {
-        let capacity = self.capacity();
+        let (capacity, is_filling) = (self.capacity(), self.shelves.lock().newest.is_filling);
         let state = self.state.lock();
         let placement = state.placement();
+        let lacks_shelf = |at: usize| {
+            let own = state.holdings.iter().filter(|holding| Arc::ptr_eq(&holding.machine, &state.machines[at]));
+            is_filling || own.flat_map(|holding| &holding.shelf).any(|shelf| !shelf.is_loaded())
+        };
         let state_of = |node: &Node| match state.machines.iter().position(|machine| machine.node == *node) {
             Some(at) if state.machines[at].state.lock().is_barred() => WorkerState::Wrong,
             Some(at) if placement.workers[at].is_up => match placement.of(at).map(|placed| placed.is_loaded).min() {
-                Some(true) => WorkerState::Serving,
+                Some(true) if !lacks_shelf(at) => WorkerState::Serving,
                 None if !placement.has_room(at) => WorkerState::Full,
                 _ => WorkerState::Loading,
             },

@@ -16,7 +16,7 @@ use crate::load::Load;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Ten servers, of which two may be out, and a read then needs every one of the others.
-fn shape() -> Shape {
+pub(super) fn shape() -> Shape {
     let settings = Settings { seats: 6, slot_bytes: 1000, ..*Shape::small().scheme };
     let scheme: lanternfold_scheme::Scheme = settings.try_into().unwrap();
     assert_eq!(scheme.fewest_answers(), scheme.write_quorum());
@@ -24,7 +24,7 @@ fn shape() -> Shape {
 }
 
 /// Kills two servers, and gives a third so many workers.
-async fn needed_server(load: &Load, count: usize, slices: usize) -> (Arc<Machine>, Vec<Arc<Machine>>) {
+pub(super) async fn needed_server(load: &Load, count: usize, slices: usize) -> (Arc<Machine>, Vec<Arc<Machine>>) {
     let (library, servers) = (&load.library, load.library.servers());
     servers[8..].iter().for_each(|server| inject(library, server, MachineFault::Kill));
     let workers = hire(library, &servers[0], count);
@@ -33,7 +33,7 @@ async fn needed_server(load: &Load, count: usize, slices: usize) -> (Arc<Machine
     (servers[0].clone(), workers)
 }
 
-async fn soon_settled(server: &Machine) -> Scanning {
+pub(super) async fn soon_settled(server: &Machine) -> Scanning {
     timeout(120 * SECOND, settled(server)).await.expect("all workers serve")
 }
 
@@ -59,12 +59,12 @@ async fn under_load(load: &Load, story: impl Future<Output = ()>) {
     tokio::join!(biased; read, write, async { (story.await, is_over.set(true)) });
 }
 
-fn status(server: &Machine) -> lanternfold_protocol::messages::Status {
+pub(super) fn status(server: &Machine) -> lanternfold_protocol::messages::Status {
     let server = server.state.lock().server.clone().unwrap();
     server.status()
 }
 
-fn held_bytes(worker: &Machine) -> usize {
+pub(super) fn held_bytes(worker: &Machine) -> usize {
     worker.state.lock().worker.as_ref().unwrap().held_bytes()
 }
 

@@ -38,6 +38,11 @@ impl Stub {
         Self { stored: stored.len() as u32, slots: slots as u16, digest: digest_of(&hashes) }
     }
 
+    /// Its length as it is stored.
+    pub fn stored(&self) -> usize {
+        self.stored as usize
+    }
+
     /// How many ranges the document has.
     pub fn slots(&self) -> usize {
         self.slots.into()

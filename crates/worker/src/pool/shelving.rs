@@ -1,0 +1,102 @@
+//! Keeping the [`Shelf`] up with the server's wide rows, as far as the workers have memory to spare for them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use lanternfold_protocol::offload;
+use lanternfold_protocol::timing::CHORE_PAUSE;
+use lanternfold_server::scan::{Shard, WidePiece};
+use tokio::time::{sleep, timeout};
+
+use super::editions::Editions;
+use super::machine::Holding;
+use super::shelf::Shelf;
+use super::{Piece, Pool, State};
+
+/// A query waits until the workers have the newest shelf, so one has at most so many new pieces: 67 MB.
+const STEP: usize = 256;
+
+/// The newest shelf, and those that queries still name.
+pub struct Shelves {
+    pub newest: Arc<Shelf>,
+    pub editions: Editions<WidePiece>,
+}
+
+impl Shelves {
+    pub fn new() -> Self {
+        let mut shelves = Self { newest: Arc::default(), editions: Editions::new() };
+        shelves.editions.prepare(&shelves.newest.view);
+        shelves
+    }
+}
+
+impl<P: Piece> Pool<P> {
+    /// Takes a step each second, or while the shelf is filling, as soon as the workers have taken the last.
+    pub(super) async fn keep_shelf(&self, shard: &dyn Shard) {
+        let (mut edition, mut room) = (None, 0);
+        loop {
+            let (has_workers, may_grow) = {
+                let state = self.state.lock();
+                room = state.room_for_shelf().unwrap_or(room);
+                let is_held = state.have_enough_shelves(|holding| edition.is_none_or(|id| holding.has(id)));
+                (!state.holdings.is_empty(), is_held)
+            };
+            let offered = if has_workers { shard.wide_pieces().await } else { Vec::new() };
+            let shelf = self.shelves.lock().newest.clone();
+            let (left_out, step) = (shelf.left_out, if may_grow { STEP } else { 0 });
+            if has_workers || shelf.view.pieces().next().is_some() {
+                let next = offload(move || shelf.towards(&offered, room, step)).await;
+                if next.left_out > 0 && left_out == 0 {
+                    tracing::warn!(bytes = next.left_out, "the workers lack memory for some long documents");
+                }
+                edition = Some(self.put_up(next.into()));
+            }
+            let is_filling = self.shelves.lock().newest.is_filling;
+            match edition.filter(|_| is_filling) {
+                Some(edition) => _ = timeout(CHORE_PAUSE, self.until_held(edition)).await,
+                None => sleep(CHORE_PAUSE).await,
+            }
+        }
+    }
+
+    fn put_up(&self, shelf: Arc<Shelf>) -> u64 {
+        let shelves = &mut *self.shelves.lock();
+        if shelves.editions.prepare(&shelf.view) {
+            self.stirred.notify_waiters();
+        }
+        shelves.newest = shelf;
+        shelves.editions.of(&shelves.newest.view).id
+    }
+
+    async fn until_held(&self, edition: u64) {
+        loop {
+            let fed = self.fed.notified();
+            if self.state.lock().have_enough_shelves(|holding| holding.has(edition)) {
+                return;
+            }
+            fed.await;
+        }
+    }
+}
+
+impl State {
+    /// How many bytes the whole shelf may take, unless no worker is up. A quarter of each one's memory is left
+    /// for packing and for queries.
+    fn room_for_shelf(&self) -> Option<usize> {
+        let room = |holding: &Arc<Holding>| {
+            let memory = holding.machine.state.lock().report()?.memory_bytes.unwrap_or(u64::MAX);
+            let own = self.holdings.iter().filter(|other| Arc::ptr_eq(&other.machine, &holding.machine));
+            let part: f64 = own.map(|other| 1.0 / f64::from(other.part.slices)).sum();
+            Some(((memory as f64 * 0.75 / part) as usize).saturating_sub(self.shard_bytes))
+        };
+        self.holdings.iter().filter_map(room).min()
+    }
+
+    /// Whether the workers that are up, and whose part of the shelf `is_ready`, make up the whole of it.
+    pub(super) fn have_enough_shelves(&self, is_ready: impl Fn(&Holding) -> bool) -> bool {
+        let shelves = self.holdings.iter().filter_map(|holding| holding.shelf.as_deref());
+        let ready = shelves.filter(|shelf| is_ready(shelf) && shelf.machine.state.lock().report().is_some());
+        let parts = BTreeSet::from_iter(ready.map(|shelf| shelf.part));
+        parts.iter().any(|part| parts.iter().filter(|it| it.slices == part.slices).count() >= part.slices.into())
+    }
+}
