@@ -52,6 +52,14 @@ def status_of(path: Path) -> tuple[str, float, int]:
     return head.partition("(")[2], (int(fields[11]) + int(fields[12])) / TICKS_PER_S, int(fields[21]) * PAGE_KB
 
 
+def birth(pid: int) -> str:
+    """Tells a process from a later one with its id."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[19]
+    except OSError:
+        return ""
+
+
 def totals(pids: list[int], interface: str) -> dict[str, float]:
     """Running totals, for the machine and for the nodes with these processes."""
     ticks = Path("/proc/stat").read_text().split()[1:9]
@@ -62,6 +70,7 @@ def totals(pids: list[int], interface: str) -> dict[str, float]:
     traffic = next(line.split(":")[1].split() for line in lines if line.strip().startswith(f"{interface}:"))
     disks = [line.split() for line in Path("/proc/diskstats").read_text().splitlines()]
     disks = [disk for disk in disks if Path(f"/sys/block/{disk[2]}/device").exists()]
+    memory = {line.split(":")[0]: int(line.split()[1]) for line in Path("/proc/meminfo").read_text().splitlines()}
     counts = {
         "machine_cpu_s": user + nice + system + irq + softirq,
         "nodes_cpu_s": sum(seconds for _, seconds, _ in processes),
@@ -70,6 +79,7 @@ def totals(pids: list[int], interface: str) -> dict[str, float]:
         "idle_s": idle + waiting,
         "disk_s": sum(int(disk[12]) for disk in disks) / 1e3,
         "nodes_kb": sum(kb for _, _, kb in processes),
+        "machine_kb": memory["MemTotal"] - memory["MemAvailable"],
         "tcp_kb": int(Path("/proc/net/sockstat").read_text().splitlines()[1].split()[-1]) * PAGE_KB,
         "received_bytes": int(traffic[0]),
         "sent_bytes": int(traffic[8]),

@@ -11,10 +11,12 @@ from typing import Any
 Row = dict[str, Any]
 # Each is a file of rows.
 PARTS = ["waits", "times", "machines", "retrievals", "scans"]
+# The operations that a reader waits for. A `first` is a new device's first document.
+READS = ["get", "get_long", "search", "first"]
 
 
 def write_csv(path: Path, rows: list[Row]) -> None:
-    with lzma.open(path, "wt", newline="") as out:
+    with lzma.open(path, "wt", preset=3, newline="") as out:
         writer = csv.DictWriter(out, list(rows[0]) if rows else [])
         writer.writeheader()
         writer.writerows(rows)

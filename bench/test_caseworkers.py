@@ -57,7 +57,7 @@ class Traces(unittest.TestCase):
 
         # Ten servers answer, 40 ms away. The last scans for 300 ms, and an eleventh is not waited for.
         scans = [100] * 8 + [150, 300]
-        relay = [["queued", 0, 7000], *(["asked", 0, share, 2] for share in range(11))]
+        relay = [["queued", 0, 7000], ["documents", 0], *(["asked", 0, share, 2] for share in range(11))]
         relay += [["answered", 42 + scan, share] for share, scan in enumerate(scans)]
         relay += [["enough", 343, 43776], ["answered", 900, 10]]
         files = {"relay-00": line(5, relay) + line(9, [["asked", 0, 0, 2], ["refused", 40, 0]]) + '{"ticket":13,"beg'}
@@ -72,7 +72,7 @@ class Traces(unittest.TestCase):
         phases = {phase: [row[f"{phase}_{rank}"] for rank in traces.RANKS] for phase in traces.PHASES}
         expected = {"waiting": [2, 2, 2], "scan": [100, 150, 300], "wire": [40, 40, 40], "answer": [142, 192, 342]}
         self.assertEqual(phases, expected)
-        expected = {"second": 2.5, "queued": 7, "enough": 343, "asked": 11, "answered": 10, "sums": 22}
+        expected = {"second": 2.5, "kind": "plain read", "queued": 7, "enough": 343, "asked": 11, "answered": 10, "sums": 22}
         expected |= {"asked_again": 0, "last": 9, "lost_to": "scan"}
         self.assertEqual({key: row[key] for key in expected}, expected)
         self.assertEqual(

@@ -18,6 +18,15 @@ PHASES = {
     "answer": "All of it, until the relay has the answer",
 }
 RANKS = {"half": 50, "most": 90, "last": 100}
+# By the step that says what a retrieval covers.
+KINDS = {
+    "documents": "plain read",
+    "directory": "look-up",
+    "range": "range",
+    "hands": "search, by hands",
+    "blocks": "search, of blocks",
+}
+OTHER_KINDS = set(KINDS.values()) - {KINDS["documents"]}
 
 
 class Served(NamedTuple):
@@ -35,8 +44,8 @@ def timelines(path: Path) -> Iterator[Row]:
 
 
 def read(paths: Iterable[Path], zero: float) -> tuple[list[Row], list[Row]]:
-    """From one run's `trace-ROLE-INDEX.jsonl.xz`: its retrievals, and each server's scans in each second."""
-    served, gatherings = {}, []
+    """From one run's `trace-ROLE-INDEX.jsonl.xz`: its retrievals, and each server's scans of documents in each second."""
+    served, gatherings, placed = {}, [], []
     scans: dict[tuple[int, int], list[float]] = collections.defaultdict(list)
     for path in paths:
         _, role, index = path.name.partition(".")[0].split("-")
@@ -47,13 +56,21 @@ def read(paths: Iterable[Path], zero: float) -> tuple[list[Row], list[Row]]:
                 query = Served(at.get("placed", 0), at["summed"] - at.get("placed", 0))
                 served[timeline["ticket"], int(index)] = query
                 if "placed" in at:
-                    scans[int(index), math.floor(timeline["began"] / 1e6 - zero)].append(query.scan)
+                    placed.append((timeline["ticket"], int(index), timeline["began"], query.scan))
+    others = {timeline["ticket"] for timeline in gatherings if kind_of(timeline) in OTHER_KINDS}
+    for ticket, share, began, scan in placed:
+        if ticket not in others:
+            scans[share, math.floor(began / 1e6 - zero)].append(scan)
     rows = (retrieval(timeline, served, zero) for timeline in gatherings)
     seconds = [
         {"share": share, "second": second, "queries": len(times), "scan": round(percentile(times, 50))}
         for (share, second), times in sorted(scans.items())
     ]
     return sorted((row for row in rows if row), key=lambda row: row["second"]), seconds
+
+
+def kind_of(timeline: Row) -> str:
+    return next((KINDS[step] for step, *_ in timeline["steps"][:2] if step in KINDS), "")
 
 
 def retrieval(timeline: Row, served: dict[tuple[int, int], Served], zero: float) -> Row | None:
@@ -88,7 +105,7 @@ def retrieval(timeline: Row, served: dict[tuple[int, int], Served], zero: float)
         losses["wire, for all"] = ranked["wire_half"] - min(phases["wire"].values())
     return {
         "second": round(timeline["began"] / 1e6 - zero, 2),
-        "sum_bytes": sum_bytes,
+        "kind": kind_of(timeline) or f"sums of {sum_bytes} bytes",
         "queued": round(queued),
         "enough": round(enough),
         "asked": len(asked),

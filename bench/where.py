@@ -9,8 +9,8 @@ import statistics
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from rows import Row, grouped, percentile, spread, table, waits_of
-from traces import PHASES, RANKS
+from rows import READS, Row, grouped, percentile, spread, table, waits_of
+from traces import OTHER_KINDS, PHASES, RANKS
 
 Cells = list[object]
 # Reads that begin so long before servers fall silent, and so long after, count as caught by that.
@@ -46,7 +46,7 @@ class Stretch(NamedTuple):
         return [row for row in rows if self.begin <= float(row["second"]) < self.end + (part == "machines")]
 
     def reads(self) -> list[Row]:
-        return [row for row in self.rows("waits") if row["op"] == "get"]
+        return [row for row in self.rows("waits") if row["op"] in READS]
 
     def rates(self) -> dict[tuple[str, int], Row]:
         """What each machine spent in a second, by run and machine."""
@@ -63,8 +63,13 @@ class Stretch(NamedTuple):
         return {(name, server["host"]): server for name, server in servers if max(server["shares"]) >= self.paused}
 
     def retrievals(self) -> dict[tuple[str, ...], list[Row]]:
-        """Look-ups and documents apart, by the size of their sums."""
-        return grouped(self.rows("retrievals"), "sum_bytes")
+        """By what they cover, or where a trace does not say that, by the size of their sums."""
+        rows = self.rows("retrievals")
+        return grouped(rows, "kind" if rows and "kind" in rows[0] else "sum_bytes")
+
+
+def fault_of(run: Row) -> str:
+    return next((fault for fault in ["paused", "slowed", "wiped"] if run.get(fault)), "")
 
 
 def stretches(runs: list[Row], kept: dict[str, list[Row]]) -> Iterator[Stretch]:
@@ -73,11 +78,14 @@ def stretches(runs: list[Row], kept: dict[str, list[Row]]) -> Iterator[Stretch]:
     labelled = [run | {"label": " ".join([run["build"], run["kind"], *run["changes"]])} for run in steady]
     for (label,), turns in grouped(labelled, "label").items():
         warm, at, end, paused = (turns[0][key] for key in ["warm_up", "pause_at", "seconds", "paused"])
+        fault = fault_of(turns[0])
         spans = [(f"the first {warm} s", 0, warm, 0, False)]
-        spans.append(("healthy", warm, at - BEFORE_PAUSE_S if paused else end, 0, True))
-        if paused:
-            spans.append((f"as {paused} fall silent", at - BEFORE_PAUSE_S, at + AFTER_PAUSE_S, paused, False))
-            spans.append((f"{paused} paused", at + AFTER_PAUSE_S, end, paused, True))
+        spans.append(("healthy", warm, at - BEFORE_PAUSE_S if fault else end, 0, True))
+        if fault:
+            struck = f"{turns[0][fault]} {fault}"
+            onset = f"as {paused} fall silent" if paused else f"as {turns[0][fault]} are {fault}"
+            spans.append((onset, at - BEFORE_PAUSE_S, at + AFTER_PAUSE_S, paused, False))
+            spans.append((struck, at + AFTER_PAUSE_S, end, paused, True))
         for name, begin, until, down, is_steady in spans:
             if max(begin, 0) < min(until, end):
                 yield Stretch(label, name, turns, max(begin, 0), min(until, end), down, is_steady, by_run)
@@ -122,6 +130,8 @@ def limit_rows(stretch: Stretch) -> Iterator[Cells]:
     passes = [server["pass_ms"] for server in servers]
     one_pass = percentile(passes, 90 if stretch.paused else 50)
     for (group,), times in grouped(stretch.rows("times"), "group").items():
+        if not waits.get((group, "get")):
+            continue
         downloads = [waits_of(rows) for (of, op), rows in waits.items() if of == group and op.startswith("download")]
         line = min((wait for some in downloads for wait in some), default=math.nan)
         parts = [line, round_trip, one_pass, min(float(row["opening_ms"]) for row in times)]
@@ -157,7 +167,8 @@ def cores(rate: Row) -> list[float]:
 def core_rows(stretch: Stretch) -> Iterator[Cells]:
     rates = stretch.rates()
     servers = [rates[key] for key in stretch.servers() if key in rates]
-    for role, some in [("servers", servers), ("relays", [rate for rate in rates.values() if rate["role"] == "relays"])]:
+    others = grouped(rates.values(), "role")
+    for role, some in [("servers", servers), *((role, others[role,]) for role in ["workers", "relays", "librarians"])]:
         if some:
             columns = zip(*map(cores, some), strict=True)
             cells = (f"{statistics.median(column):.2f} ({min(column):.1f} to {max(column):.1f})" for column in columns)
@@ -168,7 +179,7 @@ def last_rows(stretch: Stretch) -> Iterator[Cells]:
     """For each turn, since machines change their speed: the typical server, and those that were last most often."""
     for run in stretch.runs:
         turn = stretch._replace(runs=[run])
-        if not (retrievals := turn.rows("retrievals")):
+        if not (retrievals := [row for row in turn.rows("retrievals") if row.get("kind") not in OTHER_KINDS]):
             continue
         rates, scans, figures = turn.rates(), grouped(turn.rows("scans"), "share"), {}
         for key, server in turn.servers().items():
@@ -209,12 +220,12 @@ def show(runs: list[Row], kept: dict[str, list[Row]]) -> None:
     header += ["The quickest decoding", "The limit", "The wait", "Times the limit"]
     table("The limit, ms", header, (row for stretch in steady for row in limit_rows(stretch)))
 
-    header = ["Servers", "Build", "Bytes a sum", "Phase", "Half of the servers that answered", "90%", "The last"]
+    header = ["Servers", "Build", "Kind", "Phase", "Half of the servers that answered", "90%", "The last"]
     table(
         "By phase: the typical retrieval / the slowest 1%, ms", header, (row for it in steady for row in phase_rows(it))
     )
 
-    header = ["Servers", "Build", "Bytes a sum", "Traced", "Queued", "Then enough sums", "Servers asked", "Answered"]
+    header = ["Servers", "Build", "Kind", "Traced", "Queued", "Then enough sums", "Servers asked", "Answered"]
     header += ["Sums asked for", "A second round trip", "The slowest 1% lost most to"]
     table("At the relay", header, (row for stretch in every for row in relay_rows(stretch)))
 

@@ -1,6 +1,6 @@
 //! When each step of a retrieval happened on this node, for whoever wants to know where the time goes.
 //!
-//! A trace holds times, sizes, the numbers of shares and a ticket, and its types have room for nothing else. Which
+//! A trace holds times, sizes, kinds, the numbers of shares and a ticket, and its types have room for nothing else. Which
 //! retrievals are traced follows from the ticket alone, a random number that the relay and the servers all see, so they
 //! trace the same ones. Nothing is recorded before [`switch_on`], which only a node calls, and nothing ever waits for a trace.
 
@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
+use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::runtime::Instant;
 
 /// One ticket in so many is traced.
@@ -25,6 +26,8 @@ static FINISHED: OnceLock<SyncSender<Timeline>> = OnceLock::new();
 pub enum Step {
     /// Before its timeline began, it had waited so long in a relay's queue.
     Queued { micros: u32 },
+    /// Its queries cover this, as every peer can see.
+    Covers(Covered),
     /// A relay asked a server for so many sums. A second call to one share is a second round trip.
     Asked { share: u8, sums: u8 },
     /// That server's reply came.
@@ -41,10 +44,32 @@ pub enum Step {
     Summed,
 }
 
+/// The kind of a [`Span`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Covered {
+    Documents,
+    Directory,
+    Range,
+    Blocks,
+    Hands,
+}
+
 // No key, seed, address, text or pointer to one fits in a step.
 const _: () = assert!(size_of::<Step>() <= 8 && align_of::<Step>() <= 4);
 
 impl Step {
+    /// For queries over this span.
+    pub fn covering(span: Span) -> Self {
+        Self::Covers(match span {
+            Span::Documents => Covered::Documents,
+            Span::Directory(_) => Covered::Directory,
+            Span::Range(_) => Covered::Range,
+            Span::Blocks => Covered::Blocks,
+            Span::Hands(_) => Covered::Hands,
+        })
+    }
+
     /// For a wait that ends now.
     pub fn queued_since(arrived: Instant) -> Self {
         Self::Queued { micros: arrived.elapsed().as_micros().try_into().unwrap_or(u32::MAX) }

@@ -49,7 +49,11 @@ impl Genesis {
 
     /// The first snapshot of a library that begins with this catalog, and under this version of the roster.
     pub fn of(library: &PublicKey, root: &SigningKey, roster: u64, sizing: Sizing, catalog: Catalog) -> Self {
-        let catalog = catalog.with_directory(sizing);
+        Self::of_whole(library, root, roster, catalog.with_directory(sizing))
+    }
+
+    /// The same for a catalog that [has its directory](Catalog::with_directory).
+    pub fn of_whole(library: &PublicKey, root: &SigningKey, roster: u64, catalog: Catalog) -> Self {
         let (checkpoint, blobs) = catalog.to_checkpoint().to_blobs();
         let (stripe_count, age_ms) = (catalog.stripes().len() as u32, catalog.archive().age_ms);
         let archive = ArchiveChanges { age_ms, ..ArchiveChanges::default() };

@@ -36,6 +36,7 @@ fn line(Timeline { ticket, steps, lasted, .. }: &Timeline, began: Duration) -> S
         let (comma, at) = (if index == 0 { "" } else { "," }, at.as_micros());
         _ = match step {
             Step::Queued { micros } => write!(line, r#"{comma}["queued",{at},{micros}]"#),
+            Step::Covers(kind) => write!(line, r#"{comma}["{}",{at}]"#, format!("{kind:?}").to_lowercase()),
             Step::Asked { share, sums } => write!(line, r#"{comma}["asked",{at},{share},{sums}]"#),
             Step::Answered { share } => write!(line, r#"{comma}["answered",{at},{share}]"#),
             Step::Refused { share } => write!(line, r#"{comma}["refused",{at},{share}]"#),

@@ -2,23 +2,30 @@
 
 mod cases;
 mod coding;
+mod index;
 mod texts;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail};
 use aws_lc_rs::cipher::{AES_128, EncryptingKey, EncryptionContext, UnboundCipherKey};
 use clap::ValueEnum;
-use lanternfold_protocol::catalog::{Details, Fields, Limits, Name};
+use lanternfold_protocol::catalog::{Class, Details, Fields, Limits, Name};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_scheme::Scheme;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+
+pub use self::index::NoiseIndex;
 
 /// About what a long document keeps in its seat.
 const STUB_BYTES: usize = 100;
+/// Of the rows of [`Sizes::Stored`], one in so many has documents that differ.
+const ROWS_FOR_A_VARIED_ONE: u8 = 32;
 
-/// Written as `documents:sizes:seed`, such as `20000:full:7`, and then `:cases` for case names.
+/// Written as `documents:sizes:seed`, such as `20000:full:7`, and then any of `:cases`, `:index=BYTES` and `:slots=N`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Generated {
     /// How many documents there are.
@@ -30,6 +37,12 @@ pub struct Generated {
     /// Names and details as long and as varied as real ones, which make the catalog its true size.
     #[serde(default)]
     pub case_names: bool,
+    /// The size for each document of an index of the text that is [noise](NoiseIndex). With 0 there is none.
+    #[serde(default)]
+    pub index_bytes: usize,
+    /// The longest document of [`Sizes::Stored`], if not 16 slots.
+    #[serde(default)]
+    pub most_slots: Option<u8>,
 }
 
 /// The lengths of generated documents.
@@ -48,6 +61,9 @@ pub enum Sizes {
     /// What a plain read scans of `real`, and far quicker to make: noise, as long as each text once compressed, or as a
     /// PDF, or as the stub of a PDF that is longer than a slot.
     Scanned,
+    /// As `scanned`, with the long PDFs of up to 16 slots as well. Those of one row are of one length, and in most rows they
+    /// are copies of one another, which spares coding them.
+    Stored,
     /// A few words each, so that ten million fit one machine: for when only the count matters.
     Tiny,
 }
@@ -66,6 +82,10 @@ impl Sizes {
                 length if Self::Real.is_pdf(draws) => length,
                 length => length / 3,
             },
+            Self::Stored => match Self::Real.length(slot_bytes, draws) {
+                length if length > slot_bytes && length <= Class::Sixteen.slots() * slot_bytes => length,
+                _ => Self::Scanned.length(slot_bytes, draws),
+            },
         }
     }
 
@@ -75,6 +95,20 @@ impl Sizes {
 }
 
 impl Generated {
+    /// So many documents of these sizes, with plain names and no index.
+    pub const fn new(documents: usize, sizes: Sizes, seed: u64) -> Self {
+        Self { documents, sizes, seed, case_names: false, index_bytes: 0, most_slots: None }
+    }
+
+    /// The numbers of those documents that have one of these names.
+    pub fn numbers_of(&self, names: &BTreeSet<&str>) -> Vec<usize> {
+        let is_named = |&index: &usize| index < self.documents && names.contains(self.name(index).as_str());
+        match self.case_names {
+            true => (0..self.documents).into_par_iter().filter(is_named).collect(),
+            false => names.iter().filter_map(|name| name.strip_prefix("doc-")?.parse().ok()).filter(is_named).collect(),
+        }
+    }
+
     /// The name of document number `index`.
     pub fn name(&self, index: usize) -> Name {
         let name = if self.case_names { self.case(index).0 } else { format!("doc-{index:06}") };
@@ -93,7 +127,28 @@ impl Generated {
 
     /// Its length in bytes.
     pub fn length(&self, scheme: &Scheme, index: usize) -> usize {
-        self.sizes.length(scheme.slot_bytes, self.draws(index))
+        let drawn = |index| self.sizes.length(scheme.slot_bytes, self.draws(index));
+        if self.sizes != Sizes::Stored {
+            return drawn(index);
+        }
+        // The first of a row's worth of documents draws for them all whether they are long.
+        let first = index - index % scheme.seats;
+        let most = self.most_slots.map_or(usize::MAX, |slots| usize::from(slots) * scheme.slot_bytes);
+        match drawn(first) {
+            length if length <= scheme.slot_bytes => {
+                let mut again = (0..).map(|round| drawn(index + (round << 28)));
+                again.find(|&length| length <= scheme.slot_bytes).expect("most documents are short")
+            }
+            length if length <= most && first + scheme.seats <= self.documents => length,
+            _ => STUB_BYTES.min(scheme.slot_bytes),
+        }
+    }
+
+    /// Whether it is in a row of [`Sizes::Stored`] whose documents all have the same bytes.
+    pub fn is_a_copy(&self, scheme: &Scheme, index: usize) -> bool {
+        self.sizes == Sizes::Stored
+            && self.length(scheme, index) > scheme.slot_bytes
+            && !self.secret(index - index % scheme.seats).0[16].is_multiple_of(ROWS_FOR_A_VARIED_ONE)
     }
 
     fn draws(&self, index: usize) -> [u32; 2] {
@@ -107,10 +162,8 @@ impl Generated {
 
     /// Its bytes.
     pub fn document(&self, scheme: &Scheme, index: usize) -> Vec<u8> {
-        let mut bytes = vec![0; self.length(scheme, index)];
-        let key = UnboundCipherKey::new(&AES_128, &self.secret(index).0[..16]).and_then(EncryptingKey::ctr);
-        key.and_then(|key| key.less_safe_encrypt(&mut bytes, EncryptionContext::Iv128([0; 16].into())))
-            .expect("AES-CTR takes any length");
+        let original = if self.is_a_copy(scheme, index) { index - index % scheme.seats } else { index };
+        let bytes = noise(self.secret(original), self.length(scheme, index));
         if self.is_text(index) || self.sizes == Sizes::Tiny { texts::text(&bytes) } else { bytes }
     }
 
@@ -119,9 +172,21 @@ impl Generated {
     }
 }
 
+fn noise(secret: Digest, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    let key = UnboundCipherKey::new(&AES_128, &secret.0[..16]).and_then(EncryptingKey::ctr);
+    key.and_then(|key| key.less_safe_encrypt(&mut bytes, EncryptionContext::Iv128([0; 16].into())))
+        .expect("AES-CTR takes any length");
+    bytes
+}
+
 impl fmt::Display for Generated {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}:{}:{}{}", self.documents, self.sizes, self.seed, if self.case_names { ":cases" } else { "" })
+        write!(f, "{}:{}:{}{}", self.documents, self.sizes, self.seed, if self.case_names { ":cases" } else { "" })?;
+        if self.index_bytes > 0 {
+            write!(f, ":index={}", self.index_bytes)?;
+        }
+        self.most_slots.map_or(Ok(()), |slots| write!(f, ":slots={slots}"))
     }
 }
 
@@ -129,16 +194,23 @@ impl FromStr for Generated {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let numbers = text.strip_suffix(":cases");
-        let [documents, sizes, seed] = numbers.unwrap_or(text).split(':').collect::<Vec<_>>()[..] else {
+        let [documents, sizes, seed, ref options @ ..] = text.split(':').collect::<Vec<_>>()[..] else {
             bail!("expected DOCUMENTS:SIZES:SEED")
         };
-        Ok(Self {
-            documents: documents.parse().context("the number of documents")?,
-            sizes: Sizes::from_str(sizes, false).map_err(anyhow::Error::msg)?,
-            seed: seed.parse().context("the seed")?,
-            case_names: numbers.is_some(),
-        })
+        let mut generated = Self::new(
+            documents.parse().context("the number of documents")?,
+            Sizes::from_str(sizes, false).map_err(anyhow::Error::msg)?,
+            seed.parse().context("the seed")?,
+        );
+        for &option in options {
+            match option.split_once('=') {
+                None if option == "cases" => generated.case_names = true,
+                Some(("index", bytes)) => generated.index_bytes = bytes.parse().context("the size of the index")?,
+                Some(("slots", slots)) => generated.most_slots = Some(slots.parse().context("the most slots")?),
+                _ => bail!("{option:?} is not cases, index=BYTES or slots=N"),
+            }
+        }
+        Ok(generated)
     }
 }
 
@@ -150,6 +222,7 @@ impl fmt::Display for Sizes {
             Self::Texts => "texts",
             Self::Real => "real",
             Self::Scanned => "scanned",
+            Self::Stored => "stored",
             Self::Tiny => "tiny",
         })
     }

@@ -27,6 +27,12 @@ pub struct Shape {
     /// Give the generated documents names, titles and citations like those of real cases
     #[arg(long, help_heading = "For tests")]
     case_names: bool,
+    /// Begin with noise for an index of the text, of so many bytes for each document. Only a trial can search it
+    #[arg(long, default_value_t = 0, value_name = "BYTES", help_heading = "For tests")]
+    index_bytes: usize,
+    /// With `--sizes stored`, leave out the documents of more slots than this [default: 16]
+    #[arg(long, value_name = "N", help_heading = "For tests")]
+    most_slots: Option<u8>,
     /// Have readers look names up, and hold none, once a new library has this many [default: 600000]
     #[arg(long, value_name = "N", help_heading = "For tests")]
     pub large_from: Option<u64>,
@@ -42,8 +48,8 @@ pub struct Shape {
 impl Shape {
     /// The documents that it begins with.
     pub fn generated(&self, seed: u32) -> Generated {
-        let &Self { documents, sizes, case_names, .. } = self;
-        Generated { documents, sizes, seed: seed.into(), case_names }
+        let &Self { documents, sizes, case_names, index_bytes, most_slots, .. } = self;
+        Generated { documents, sizes, seed: seed.into(), case_names, index_bytes, most_slots }
     }
 
     /// Where its register is, if not in a file.

@@ -32,7 +32,7 @@ pub const RELAY: u8 = SERVERS;
 pub const LIBRARIAN: u8 = RELAY + 1;
 pub const WRITER: u8 = LIBRARIAN + 1;
 pub const TENANT: u8 = WRITER + 1;
-pub const DOCUMENTS: Generated = Generated { documents: 5, sizes: Sizes::Mixed, seed: 1, case_names: false };
+pub const DOCUMENTS: Generated = Generated::new(5, Sizes::Mixed, 1);
 
 /// What every such library begins with.
 pub struct Founding {

@@ -1,11 +1,12 @@
 //! A history as JSON lines: its header, what it holds, and last its costs, which show that it is whole.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::io::{self, BufRead, Write};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Costs, Digest, Fault, Header, History, Operation};
+use crate::{Costs, Digest, Fault, Header, History, Long, Operation};
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -13,6 +14,7 @@ enum Line<'a> {
     #[serde(rename = "history_v2")]
     Header(Cow<'a, Header>),
     Generated(Cow<'a, str>, Digest),
+    Long(Cow<'a, str>, Long),
     Operation(Cow<'a, Operation>),
     Fault(Cow<'a, Fault>),
     Costs(Cow<'a, Costs>),
@@ -33,6 +35,7 @@ impl History {
         let lines = [Line::Header(Cow::Borrowed(&self.header))]
             .into_iter()
             .chain(self.generated.iter().map(|(name, digest)| Line::Generated(name.into(), *digest)))
+            .chain(self.long.iter().map(|(name, long)| Line::Long(name.into(), *long)))
             .chain(self.operations.iter().map(Cow::Borrowed).map(Line::Operation))
             .chain(self.faults.iter().map(Cow::Borrowed).map(Line::Fault))
             .chain([Line::Costs(Cow::Borrowed(&self.costs))]);
@@ -48,16 +51,18 @@ impl History {
             serde_json::from_str::<Line>(&text?).map_err(|cause| ReadError::Malformed { line, cause })
         });
         let Some(Line::Header(header)) = lines.next().transpose()? else { return Err(ReadError::Incomplete) };
-        let (mut generated, mut operations, mut faults) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut generated, mut long) = (BTreeMap::new(), BTreeMap::new());
+        let (mut operations, mut faults) = (Vec::new(), Vec::new());
         let costs = loop {
             match lines.next().transpose()? {
-                Some(Line::Generated(name, digest)) => generated.push((name.into_owned(), digest)),
+                Some(Line::Generated(name, digest)) => _ = generated.insert(name.into_owned(), digest),
+                Some(Line::Long(name, how)) => _ = long.insert(name.into_owned(), how),
                 Some(Line::Operation(operation)) => operations.push(operation.into_owned()),
                 Some(Line::Fault(fault)) => faults.push(fault.into_owned()),
                 Some(Line::Costs(costs)) if lines.next().is_none() => break costs.into_owned(),
                 _ => return Err(ReadError::Incomplete),
             }
         };
-        Ok(Self { header: header.into_owned(), generated: generated.into_iter().collect(), operations, faults, costs })
+        Ok(Self { header: header.into_owned(), generated, long, operations, faults, costs })
     }
 }

@@ -11,7 +11,7 @@ mod summary;
 pub use check::{Given, Promise, Verdict, Violation, check, check_log};
 pub use file::ReadError;
 pub use record::{
-    Action, Costs, Deed, Digest, Fault, FaultKind, Header, History, Layout, LogLine, Micros, Node, Operation, Outcome,
-    Refusal, SECOND,
+    Action, Costs, Deed, Digest, Fault, FaultKind, Header, History, Layout, LogLine, Long, Micros, Node, Operation,
+    Outcome, Refusal, SECOND,
 };
 pub use summary::{Second, Summary, timeline};

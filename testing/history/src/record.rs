@@ -15,9 +15,19 @@ pub struct History {
     pub header: Header,
     /// What the library was filled with, for the names that were used. Other names started absent.
     pub generated: BTreeMap<String, Digest>,
+    /// Those of them that were long.
+    pub long: BTreeMap<String, Long>,
     pub operations: Vec<Operation>,
     pub faults: Vec<Fault>,
     pub costs: Costs,
+}
+
+/// Whether a long retrieval has room for a long document.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Long {
+    Fits,
+    TooLong,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,7 +38,7 @@ pub struct Header {
     /// Time zero of the load.
     pub start: Micros,
     pub seed: u64,
-    /// The snapshot that the library was created with.
+    /// The snapshot that the library was created with. It is 0 if nothing says what that held, as when it came from an export.
     pub generated_snapshot: u64,
     /// The library's snapshot before the load began.
     pub first_snapshot: u64,
@@ -91,8 +101,12 @@ pub struct Operation {
 #[serde(rename_all = "snake_case")]
 pub enum Action {
     Get,
-    /// A long retrieval, of as many slots as any document can have.
+    /// The same by a search's hint.
+    GetHinted,
+    /// A long retrieval, of as many slots as any document that is put can have.
     GetLong,
+    /// The rounds of a search of the text.
+    Search,
     Put(Digest),
     /// A put of a document that does not fit one slot.
     PutLong(Digest),
@@ -132,6 +146,8 @@ pub enum Outcome {
     Read { snapshot: u64, value: Option<Digest> },
     /// The name held a long document, of which a plain retrieval brings no bytes.
     Long { snapshot: u64 },
+    /// So many of a search's blocks differed from those that the index has.
+    Searched { wrong_blocks: usize },
     /// `existed` says whether the name was there just before.
     Acknowledged { snapshot: u64, existed: bool },
     /// Turned down: a write that ends so must never show.
@@ -168,13 +184,14 @@ impl Operation {
         }
     }
 
+    /// Whether it is any kind of read.
     pub fn is_get(&self) -> bool {
-        matches!(self.action, Action::Get | Action::GetLong)
+        self.deed().is_none()
     }
 
     pub(crate) fn deed(&self) -> Option<Deed> {
         match self.action {
-            Action::Get | Action::GetLong => None,
+            Action::Get | Action::GetHinted | Action::GetLong | Action::Search => None,
             Action::Put(_) | Action::PutLong(_) => Some(Deed::Put),
             Action::Delete => Some(Deed::Delete),
             Action::Restore { .. } => Some(Deed::Restore),
@@ -184,7 +201,7 @@ impl Operation {
 
     /// Whether it brought a result: a read, found or not, or an acknowledgment.
     pub fn is_answered(&self) -> bool {
-        self.snapshot().is_some()
+        self.snapshot().is_some() || matches!(self.outcome, Outcome::Searched { .. })
     }
 
     pub fn is_acknowledged(&self) -> bool {

@@ -8,6 +8,8 @@ use crate::{Action, History, Micros, Operation, Outcome, Promise, Refusal, SECON
 
 /// The causes of a refusal, which are listed even when there was none.
 const CAUSES: [&str; 4] = ["overload", "outage", "deadline", "throttled"];
+const KINDS: [(&str, Action); 4] =
+    [("by_name", Action::Get), ("hinted", Action::GetHinted), ("long", Action::GetLong), ("search", Action::Search)];
 
 /// The last line that a trial prints. Counts cover reads and writes: `offered = completed + not_found + refused`.
 #[derive(Debug, Serialize)]
@@ -30,6 +32,8 @@ pub struct Summary {
     pub gets_refused: usize,
     pub writes: usize,
     pub writes_refused: usize,
+    /// For each kind of read that there was.
+    pub waits_by: BTreeMap<&'static str, Kind>,
     pub refused_by: BTreeMap<&'static str, usize>,
     pub violations_by: BTreeMap<Promise, usize>,
     /// From time zero until the last operation was due.
@@ -52,6 +56,14 @@ pub struct Summary {
     pub notes: Vec<String>,
 }
 
+/// The reads of one kind.
+#[derive(Debug, Serialize)]
+pub struct Kind {
+    pub count: usize,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+}
+
 impl Summary {
     pub fn new(histories: &[History], verdict: &Verdict) -> Self {
         let all = operations(histories);
@@ -61,6 +73,11 @@ impl Summary {
         let answered = gets.len() - gets_refused;
         let not_found = gets.iter().filter(|op| matches!(op.outcome, Outcome::Read { value: None, .. })).count();
 
+        let of_kind = |action| {
+            let waits = Waits::of(gets.iter().copied().filter(|op| op.action == action));
+            let [p50_ms, p99_ms] = [50, 99].map(|percent| waits.percentile_ms(percent));
+            (!waits.0.is_empty()).then_some(Kind { count: waits.0.len(), p50_ms, p99_ms })
+        };
         let waits = Waits::of(gets.iter().copied());
         let put_waits =
             Waits::of(writes.iter().copied().filter(|op| matches!(op.action, Action::Put(_) | Action::PutLong(_))));
@@ -93,6 +110,7 @@ impl Summary {
             gets_refused,
             writes: writes.len(),
             writes_refused: refused.len() - gets_refused,
+            waits_by: KINDS.into_iter().filter_map(|(name, action)| Some((name, of_kind(action)?))).collect(),
             refused_by: totals(refused.iter().map(|op| (reason(&op.outcome), 1)).chain(CAUSES.map(|cause| (cause, 0)))),
             violations_by: totals(verdict.violations.iter().map(|violation| (violation.promise, 1))),
             seconds: since_start(all.last().map(|op| op.at)),

@@ -59,7 +59,7 @@ impl Library {
         let scheme = shape.scheme;
         let library = Arc::new(Self {
             shape,
-            generated: Generated { documents: shape.documents, sizes: Sizes::Mixed, seed: 1, case_names: false },
+            generated: Generated::new(shape.documents, Sizes::Mixed, 1),
             register: Mutex::default(),
             truth: Mutex::default(),
             outages: Mutex::default(),

@@ -227,6 +227,7 @@ impl Load {
         History {
             header,
             generated: (0..library.generated.documents).map(generated).collect(),
+            long: Default::default(),
             operations: self.operations.lock().clone(),
             faults: library.outages.lock().faults(),
             costs: Default::default(),

@@ -65,6 +65,15 @@ pub struct Run {
     /// Writes a second on top of the rate, or a share of it such as 5% [default: 1 to 60 reads, if the profile may write]
     #[arg(long, value_name = "W", requires = "rate")]
     pub writes: Option<Writes>,
+    /// Retrievals of 16 slots a second on top of the rate, of generated documents that are long. Each part makes so many
+    #[arg(long, value_name = "R", default_value_t = 0.0, requires = "rate", value_parser = amount)]
+    pub long_reads: f64,
+    /// Searches a second on top of the rate, of an index of noise. Each part makes so many
+    #[arg(long, value_name = "R", default_value_t = 0.0, requires = "rate", value_parser = amount)]
+    pub searches: f64,
+    /// Leaves out the writes that would put, replace or delete a long document
+    #[arg(long, requires = "rate")]
+    pub short_writes: bool,
     /// Clients that the rate is spread over
     #[arg(long, value_name = "N", default_value_t = 60_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub clients: u32,
@@ -141,6 +150,12 @@ pub struct Setup {
     /// `mixed`, or `full` for documents that all fill their slots
     #[arg(long)]
     sizes: Option<Sizes>,
+    /// Begins with noise for an index of the text, of so many bytes for each document
+    #[arg(long, value_name = "BYTES")]
+    index_bytes: Option<usize>,
+    /// Has readers look names up once the library has this many [default: 600000]
+    #[arg(long, value_name = "N")]
+    large_from: Option<u64>,
     #[arg(long, value_name = "N")]
     slot_bytes: Option<usize>,
     #[arg(long, value_name = "L")]
@@ -204,6 +219,7 @@ impl Setup {
     pub fn adjust(&self, plan: Plan) -> anyhow::Result<Plan> {
         let (mut generated, usual) = (plan.generated, *plan.scheme);
         generated.sizes = self.sizes.unwrap_or(generated.sizes);
+        generated.index_bytes = self.index_bytes.unwrap_or(generated.index_bytes);
         let settings = Settings {
             slot_bytes: self.slot_bytes.unwrap_or(usual.slot_bytes),
             lanes: self.lanes.unwrap_or(usual.lanes),
@@ -217,6 +233,7 @@ impl Setup {
             relays: self.relays.unwrap_or(plan.relays),
             librarians: self.librarians.unwrap_or(plan.librarians),
             etcd: self.etcd.clone().map(|endpoints| EtcdSettings { endpoints, ..EtcdSettings::default() }),
+            large_from: self.large_from,
             scan: self.scan,
             workers: self.workers,
             ..plan

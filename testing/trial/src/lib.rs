@@ -14,6 +14,7 @@ pub mod network;
 pub mod privacy;
 pub mod report;
 pub mod run;
+pub mod searches;
 pub mod trace;
 pub mod web;
 pub mod workload;

@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::arguments::Part;
 use crate::clock::{Clock, micros};
 use crate::devices::Devices;
+use crate::searches::search;
 use crate::trace::{Request, Verb};
 use crate::web::Fronts;
 
@@ -203,7 +204,9 @@ async fn perform(
 ) -> (Operation, Option<Course>) {
     let (mut document, mut course) = (Vec::new(), None);
     let action = match verb {
+        Verb::Get if !matches!(hint, Ok(None)) => Action::GetHinted,
         Verb::Get => Action::Get,
+        Verb::Search(..) => Action::Search,
         Verb::GetLong => Action::GetLong,
         Verb::Delete => Action::Delete,
         Verb::Put { size } => {
@@ -228,6 +231,9 @@ async fn perform(
                     snapshot: retrieved.snapshot,
                     value: retrieved.bytes.as_deref().map(Digest::of),
                 });
+            }
+            Verb::Search(generated, seed) => {
+                return Ok(Outcome::Searched { wrong_blocks: search(device, generated, seed).await? });
             }
             Verb::Put { .. } => writer.put(name.clone(), document).await?,
             Verb::Delete => writer.delete(name.clone()).await?,

@@ -7,8 +7,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanternfold_client::{Client, Options, Profile};
-use lanternfold_history::{Costs, Digest, FaultKind, Given, Header, History, Layout, Operation};
+use lanternfold_client::{Class, Client, Options, Profile};
+use lanternfold_history::{Costs, Digest, FaultKind, Given, Header, History, Layout, Long, Operation};
 use lanternfold_node::{allow_many_connections, cores, stop_signal};
 use lanternfold_scheme::Scheme;
 use lanternfold_testbed::generated::Generated;
@@ -23,7 +23,7 @@ use crate::faults::{Saboteur, declared};
 use crate::load::{Clients, Times};
 use crate::network::Network;
 use crate::report::judge;
-use crate::trace::{Trace, Verb};
+use crate::trace::{Request, Trace, Verb};
 use crate::workload::Workload;
 
 /// The snapshot that every library begins with.
@@ -85,11 +85,22 @@ async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch:
     // Small enough for any JSON reader to keep exact.
     let (seed, part) = (run.seed.unwrap_or_else(|| rand::random::<u64>() >> 16), run.part.unwrap_or(Part::WHOLE));
     let is_ours = |client| run.part_clients.as_ref().map_or(part.has(client), |ours| ours.contains(&client));
+    let scheme = clients.writer.members().roster.scheme;
     match workload(run, &clients.writer, generated, seed)? {
-        Some(workload) => trace.requests.extend(workload.requests().filter(|request| is_ours(request.client))),
+        Some(workload) => {
+            let whole = generated.expect("a workload has generated names");
+            let ours = Vec::from_iter(run.part_clients.clone().unwrap_or(0..run.clients).filter(|&it| is_ours(it)));
+            trace.requests.extend(workload.requests().filter(|request| is_ours(request.client)));
+            trace.requests.extend(workload.long_reads(&scheme, run.long_reads, &ours)?);
+            trace.requests.extend(workload.searches(&scheme, whole, run.searches, &ours)?);
+            trace.requests.sort_by_key(|request| request.at);
+            if run.short_writes {
+                leave_out_long_writes(&mut trace.requests, whole, &scheme);
+            }
+        }
         None => trace.requests.retain(|request| is_ours(request.client)),
     }
-    let only_reads = trace.requests.iter().all(|request| matches!(request.verb, Verb::Get | Verb::GetLong));
+    let only_reads = trace.requests.iter().all(|request| !request.verb.is_write());
     ensure!(only_reads || clients.writer.can_write(), "the load has writes; give --profile a writer's profile");
     let mut saboteur = library.as_mut().map(|library| Saboteur::new(library, network, &trace.faults)).transpose()?;
     if saboteur.is_none() && !trace.faults.is_empty() {
@@ -122,21 +133,34 @@ async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch:
     }
 
     let (layout, setup) = describe(&clients.writer, generated, run.direct);
+    // A library that was made from an export has a recipe of no documents, like one that began empty.
+    let is_new = run.profile.is_none() && run.setup.dir.is_none();
+    let generated = generated.filter(|recipe| recipe.documents > 0 || is_new);
     let header = Header {
         library: profile.library.to_string(),
         layout,
         start: clock.unix_zero,
         seed,
-        generated_snapshot: GENESIS,
+        generated_snapshot: if generated.is_some() { GENESIS } else { 0 },
         first_snapshot,
         own_library: run.profile.is_none(),
         parts: part.count,
         setup,
         shared: clients.describe_sharing(),
     };
-    let generated =
-        generated.map(|recipe| first_contents(recipe, &clients.writer.members().roster.scheme, &operations));
-    Ok(History { header, generated: generated.unwrap_or_default(), operations, faults, costs })
+    let (generated, long) = generated.map(|recipe| first_contents(recipe, &scheme, &operations)).unwrap_or_default();
+    Ok(History { header, generated, long, operations, faults, costs })
+}
+
+fn leave_out_long_writes(requests: &mut Vec<Request>, recipe: Generated, scheme: &Scheme) {
+    let written = requests.iter().filter(|request| request.verb.is_write()).map(|request| request.name.as_str());
+    let long = recipe.numbers_of(&written.collect()).into_iter();
+    let long =
+        BTreeSet::from_iter(long.filter(|&at| recipe.length(scheme, at) > scheme.slot_bytes).map(|at| recipe.name(at)));
+    requests.retain(|request| match request.verb {
+        Verb::Put { size } if size > scheme.slot_bytes => false,
+        verb => !(verb.is_write() && long.contains(&request.name)),
+    });
 }
 
 fn write_times(path: &Path, times: &[Times]) -> Result<()> {
@@ -194,9 +218,7 @@ fn workload(run: &Run, client: &Client, generated: Option<Generated>, seed: u64)
         seconds,
         clients: run.clients,
         slot_bytes,
-        long_sizes: run
-            .long_documents
-            .then_some(slot_bytes + 1..=lanternfold_client::Class::Sixteen.slots() * slot_bytes),
+        long_sizes: run.long_documents.then_some(slot_bytes + 1..=Class::Sixteen.slots() * slot_bytes),
         generated,
         seed,
     }))
@@ -226,11 +248,17 @@ pub fn describe(client: &Client, generated: Option<Generated>, direct: bool) -> 
 
 /// Makes again, from the recipe alone, the generated documents that were used. This waits until the clock has stopped,
 /// so that during the run a retrieval costs the checker one hash.
-pub fn first_contents(recipe: Generated, scheme: &Scheme, operations: &[Operation]) -> BTreeMap<String, Digest> {
-    let used: BTreeSet<&str> = operations.iter().map(|operation| operation.name.as_str()).collect();
-    let content = |index| {
-        let name = recipe.name(index).as_str().to_owned();
-        used.contains(name.as_str()).then(|| (name, Digest::of(&recipe.document(scheme, index))))
+pub fn first_contents(
+    recipe: Generated,
+    scheme: &Scheme,
+    operations: &[Operation],
+) -> (BTreeMap<String, Digest>, BTreeMap<String, Long>) {
+    let used = recipe.numbers_of(&operations.iter().map(|operation| operation.name.as_str()).collect());
+    let name = |index| recipe.name(index).as_str().to_owned();
+    let long = |&index: &usize| match recipe.length(scheme, index).div_ceil(scheme.slot_bytes) {
+        ..=1 => None,
+        slots => Some((name(index), if slots <= Class::Sixteen.slots() { Long::Fits } else { Long::TooLong })),
     };
-    (0..recipe.documents).into_par_iter().filter_map(content).collect()
+    let content = |&index: &usize| (name(index), Digest::of(&recipe.document(scheme, index)));
+    (used.par_iter().map(content).collect(), used.iter().filter_map(long).collect())
 }

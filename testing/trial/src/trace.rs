@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use lanternfold_client::Name;
 use lanternfold_history::{FaultKind, Node};
+use lanternfold_testbed::generated::Generated;
 use serde::Deserialize;
 
 #[derive(Debug, Default)]
@@ -32,6 +33,14 @@ pub enum Verb {
         size: usize,
     },
     Delete,
+    /// Of this library's index of noise, for the blocks that follow from the seed.
+    Search(Generated, u64),
+}
+
+impl Verb {
+    pub fn is_write(self) -> bool {
+        matches!(self, Self::Put { .. } | Self::Delete)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

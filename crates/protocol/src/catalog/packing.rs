@@ -228,6 +228,11 @@ impl Packed {
         }
     }
 
+    /// For one of any length that is known not to compress.
+    pub fn incompressible(limits: Limits, document: Bytes) -> Self {
+        Self::of_stored(limits, document.len(), document)
+    }
+
     fn of_stored(limits: Limits, length: usize, stored: Bytes) -> Self {
         let slots = limits.slots(length, stored.len());
         let stub = (slots > 1).then(|| Stub::of(limits.slot_bytes, slots, &stored).into());

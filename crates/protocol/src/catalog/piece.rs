@@ -71,6 +71,12 @@ impl Piece {
         coded.into_iter().map(|data| Self { label: label.clone(), data: data.into() }).collect()
     }
 
+    /// The same for a stripe whose seats all have these `lanes`. Its polynomials are constant, so every piece is those bytes.
+    pub fn encode_alike(scheme: &Scheme, attempt: CommitAttempt, number: u32, lanes: Vec<u8>) -> Vec<Self> {
+        let label = Label { attempt, stripe: number, pieces: vec![Digest::of_piece(&lanes); scheme.servers].into() };
+        vec![Self { label, data: lanes.into() }; scheme.servers]
+    }
+
     /// Whether this is exactly what `share` should hold under `root`.
     pub fn is(&self, root: &Digest, share: usize) -> bool {
         self.label.root() == *root && self.label.describes(share, &self.data)

@@ -74,6 +74,14 @@ impl Numbering {
         Self { regions: vec![documents.collect(), blocks.collect()] }
     }
 
+    /// That of a library which begins with stripes in these regions. Each region has its own in their order.
+    pub(super) fn founding(regions: &[Option<Region>]) -> Self {
+        let places = |region| (0..).zip(regions).filter(|it| *it.1 == Some(region)).map(|it| Some(it.0)).collect();
+        let mut regions = Region::ALL.map(places).into();
+        Region::trim(&mut regions);
+        Self { regions }
+    }
+
     /// That of an index whose stripes are those of both regions of blocks, the dealt ones first.
     pub(super) fn of_hands(Hands { dealt, common }: Hands) -> Self {
         let (dealt, all) = (dealt as u32, (dealt + common) as u32);

@@ -99,6 +99,13 @@ impl Catalog {
         self
     }
 
+    /// The same after that, for one that begins with this index's blocks. The stripes from `first_dealt` on are dealt.
+    pub fn with_text_index(mut self, text_index: TextIndex, first_dealt: usize) -> Self {
+        self.public.index.begin_with(text_index.clone(), first_dealt);
+        self.public.summary.text_index = text_index;
+        self
+    }
+
     /// The keys that it opens and seals with.
     pub fn keyring(&self) -> &Arc<Keyring> {
         &self.keyring

@@ -110,12 +110,7 @@ impl Plan {
         Self {
             dir: dir.into(),
             port: None,
-            generated: Generated {
-                documents,
-                sizes: Sizes::Mixed,
-                seed: rand::random::<u32>().into(),
-                case_names: false,
-            },
+            generated: Generated::new(documents, Sizes::Mixed, rand::random::<u32>().into()),
             from: None,
             scheme: Scheme::default(),
             long_documents: false,

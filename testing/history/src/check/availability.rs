@@ -57,7 +57,9 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
             Outcome::Acknowledged { .. } if throughout => {
                 (Promise::Quorum, "was acknowledged while too many servers were down to hold it".into())
             }
-            Outcome::Read { .. } | Outcome::Long { .. } if began_in_known_outage(&surely_lost, op) => {
+            Outcome::Read { .. } | Outcome::Long { .. } | Outcome::Searched { .. }
+                if began_in_known_outage(&surely_lost, op) =>
+            {
                 (Promise::PromptRefusal, "completed while too many servers were down to answer it".into())
             }
             _ if impossible > Some(limit) => (Promise::PromptRefusal, "waited over 5 s in an outage".into()),

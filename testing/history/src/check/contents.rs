@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use super::{Case, Promise, Strangers, Verdict};
-use crate::{Action, Digest, Operation, Outcome};
+use crate::{Action, Digest, Long, Operation, Outcome};
 
 type Value = Option<Digest>;
 
@@ -14,6 +14,11 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
         reads.sort_by_key(|read| (read.snapshot(), read.returned));
         let mut replay = Replay::new(case, case.generated(name), operations);
         for read in reads {
+            if let Outcome::Searched { wrong_blocks } = read.outcome {
+                let what = format!("brought {wrong_blocks} blocks that differ from the index's");
+                verdict.violations.extend((wrong_blocks > 0).then(|| case.violation(Promise::ExactBytes, read, what)));
+                continue;
+            }
             if let Outcome::Long { snapshot } = read.outcome {
                 if let Err(why) = replay.judge_long(read, snapshot) {
                     let what = format!("was told that the document is too long at snapshot {snapshot}, {why}");
@@ -91,11 +96,13 @@ impl<'a> Replay<'a> {
     /// A plain retrieval of a long document shows that the name holds one, though not which.
     fn judge_long(&mut self, read: &Operation, snapshot: u64) -> Result<(), &'static str> {
         self.pass_writes(snapshot);
-        if read.action == Action::GetLong {
+        let (is_plain, at_first) = (read.action != Action::GetLong, self.case.generated_long(&read.name));
+        if !is_plain && at_first != Some(Long::TooLong) && !self.may_be_a_strangers(None) {
             return Err("though a long retrieval has room for any");
         }
-        let long = self.writes.iter().filter(|write| matches!(write.action, Action::PutLong(_)));
-        let long: Vec<Value> = long.map(|write| write.value()).collect();
+        let long = self.writes.iter().filter(|write| is_plain && matches!(write.action, Action::PutLong(_)));
+        let mut long: Vec<Value> = long.map(|write| write.value()).collect();
+        long.extend(at_first.filter(|&how| is_plain || how == Long::TooLong).map(|_| self.generated));
         let is_long = |write: &&&Operation| long.contains(&write.value());
         let may_be_long = |value: &Value| long.contains(value) || self.is_foreign(*value);
         if self.settled.is_some_and(|(at, value)| at == snapshot && !may_be_long(&value)) {

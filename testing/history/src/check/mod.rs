@@ -16,7 +16,7 @@ use std::fmt;
 use serde::Serialize;
 
 pub use self::undoing::check_log;
-use crate::{Action, Digest, History, Micros, Operation, SECOND};
+use crate::{Action, Digest, History, Long, Micros, Operation, SECOND};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -117,7 +117,11 @@ impl<'a> Case<'a> {
             names.entry(operation.name.as_str()).or_default().push(operation);
         }
         let clock_error = if histories.len() > 1 { given.clock_error } else { 0 };
-        let strangers = if given.complete { Strangers::Never } else { Strangers::in_library_of(histories) };
+        let strangers = match given.complete {
+            true if histories.iter().any(|history| history.header.generated_snapshot == 0) => Strangers::Earlier,
+            true => Strangers::Never,
+            false => Strangers::in_library_of(histories),
+        };
         Some(Self { histories, start, clock_error, within_capacity: given.within_capacity, strangers, names })
     }
 
@@ -129,11 +133,16 @@ impl<'a> Case<'a> {
         self.histories.iter().find_map(|history| history.generated.get(name).copied())
     }
 
+    fn generated_long(&self, name: &str) -> Option<Long> {
+        self.histories.iter().find_map(|history| history.long.get(name).copied())
+    }
+
     /// Says enough about an operation to find it in its history.
     fn describe(&self, operation: &Operation) -> String {
         let Operation { client, name, action, called, returned, .. } = operation;
         let verb = match action {
-            Action::Get => "get",
+            Action::Get | Action::GetHinted => "get",
+            Action::Search => "search",
             Action::GetLong => "long get",
             Action::Put(_) | Action::PutLong(_) => "put",
             Action::Delete => "delete",

@@ -16,7 +16,7 @@ pub(super) fn check(case: &Case, verdict: &mut Verdict) {
         // One clock needs no allowance.
         let here = Newest::of(history.operations.iter().filter(|op| op.is_acknowledged()));
         let mut clients = BTreeMap::<u32, Vec<&Operation>>::new();
-        for operation in history.operations.iter().filter(|op| op.is_answered()) {
+        for operation in history.operations.iter().filter(|op| op.snapshot().is_some()) {
             let missed = here.missed_by(operation, 0).or_else(|| everywhere.missed_by(operation, case.clock_error));
             if let Some(write) = missed {
                 report(Promise::Visibility, operation, write);

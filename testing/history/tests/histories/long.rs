@@ -55,3 +55,43 @@ fn a_long_write_in_doubt_that_has_shown_its_first_part_must_be_there_whole() {
 fn no_part_of_a_refused_long_write_may_show() {
     assert_eq!(broken_by([put_long(0..10, "long", refused(Refusal::Overload)), told_long(11..15, 2)])[0], ExactBytes);
 }
+
+#[test]
+fn a_generated_document_may_be_called_long_only_if_it_is_and_until_it_is_replaced() {
+    let with = |how, read| {
+        let operations = [put(20..30, "short", acknowledged(2)), read];
+        let (mut file, long) = (Vec::new(), [("doc".into(), how)].into());
+        History { long, ..history(operations) }.write(&mut file).unwrap();
+        broken(&[History::read(&file[..]).unwrap()])
+    };
+    let too_long = |time, snapshot| Operation { action: Action::GetLong, ..told_long(time, snapshot) };
+    assert_eq!(with(Long::Fits, told_long(1..5, 1)), []);
+    assert_eq!(with(Long::Fits, get_long(1..5, 1, "original")), []);
+    assert_eq!(with(Long::Fits, told_long(31..35, 2)), [ExactBytes]);
+    assert_eq!(with(Long::Fits, too_long(1..5, 1)), [ExactBytes]);
+    assert_eq!(with(Long::TooLong, too_long(1..5, 1)), []);
+    assert_eq!(with(Long::TooLong, too_long(31..35, 2)), [ExactBytes]);
+}
+
+#[test]
+fn a_library_whose_beginning_is_unknown_may_hold_anything_until_it_is_read_or_written() {
+    let with = |complete, operations: &[Operation]| {
+        let mut history = History { generated: Default::default(), ..history(operations.to_vec()) };
+        history.header.generated_snapshot = 0;
+        broken_given(&[history], Given { complete, ..Given::default() })
+    };
+    for complete in [false, true] {
+        assert_eq!(with(complete, &[get(1..5, 1, "exported"), put(6..9, "new", acknowledged(2))]), []);
+        assert_eq!(with(complete, &[told_long(1..5, 1), get_long(6..9, 1, "exported")]), []);
+        assert_eq!(with(complete, &[get(1..5, 1, "exported"), get(6..9, 1, "other")]), [ExactBytes]);
+        assert!(with(complete, &[put(1..5, "new", acknowledged(2)), get(6..9, 2, "exported")]).contains(&ExactBytes));
+    }
+}
+
+#[test]
+fn a_search_must_bring_the_blocks_of_the_index_and_counts_as_a_read() {
+    let with = |outcome| broken_by([put(0..10, "new", acknowledged(2)), operation(11..15, Action::Search, outcome)]);
+    assert_eq!(with(Outcome::Searched { wrong_blocks: 0 }), []);
+    assert_eq!(with(Outcome::Searched { wrong_blocks: 1 }), [ExactBytes]);
+    assert_eq!(with(refused(Refusal::Unavailable)), [Completion]);
+}

@@ -28,6 +28,7 @@ fn history(operations: impl IntoIterator<Item = Operation>) -> History {
             shared: String::new(),
         },
         generated: [("doc".into(), digest("original"))].into(),
+        long: Default::default(),
         operations: operations.into_iter().collect(),
         faults: Vec::new(),
         costs: Costs::default(),

@@ -17,7 +17,7 @@ use lanternfold_protocol::trust::{Role, Roster, Signed};
 use lanternfold_testbed::local::{Process, supervise};
 use tokio::time::{Instant, sleep};
 
-use super::{Part, Planned, PlannedWorker, part_file};
+use super::{BARE_GENESIS, GENESIS, Part, Planned, PlannedWorker, part_file};
 
 /// Names the library, and is written before any node starts. Once it is there, nothing is ever founded again.
 const SETTLED: &str = "settled";
@@ -123,8 +123,8 @@ async fn settle(plan: &Path, part: Part, nodes: &[Process]) -> Result<()> {
     if has_moved_on(&members).await {
         return Ok(());
     }
-    let genesis: Genesis = read_binary(&plan.join("genesis"))?;
     let (founders, generated) = (Founders::open(&all_settings).await?, part.generated);
+    let genesis: Genesis = read_binary(&plan.join(if founders.has_servers() { GENESIS } else { BARE_GENESIS }))?;
     let bar = ProgressBar::new(generated.documents as u64);
     let generate = move || generated.fill(&members.roster.scheme, &part.keyring, &founders, &bar).map(|()| founders);
     let founders = tokio::task::spawn_blocking(generate).await??;

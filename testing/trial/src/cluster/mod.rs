@@ -7,15 +7,16 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::Result;
 use host::Host;
 use indicatif::ProgressBar;
 use lanternfold_disk::create_private_folder;
-use lanternfold_node::settings::{NodeKeys, NodeSettings, require_empty, write_binary, write_toml};
+use lanternfold_node::settings::{NodeKeys, NodeSettings, require_empty, write, write_binary, write_toml};
 use lanternfold_node::workers::{Listed, WorkerList, WorkerSettings};
 use lanternfold_node::{BadInput, bad_input, require};
-use lanternfold_protocol::catalog::Sizing;
+use lanternfold_protocol::catalog::{Piece, Sizing};
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::{Node, Role, SigningKey};
 use lanternfold_scheme::Scheme;
@@ -24,6 +25,11 @@ use lanternfold_testbed::local::DEFAULT_PORT;
 use lanternfold_testbed::{Servers, Shape, enlist, hand_out};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+
+/// With the catalog, which only servers' hosts read, and only the first time.
+const GENESIS: &str = "genesis";
+/// Without it, for the other hosts.
+const BARE_GENESIS: &str = "genesis-bare";
 
 #[derive(clap::Subcommand)]
 pub enum Cluster {
@@ -91,6 +97,28 @@ struct PlannedWorker {
     keys: NodeKeys,
 }
 
+/// What each server will hold, in `shard.json`.
+#[derive(Default, Serialize)]
+struct Shard {
+    document_bytes: AtomicUsize,
+    block_bytes: AtomicUsize,
+    wide_bytes: AtomicUsize,
+    pieces: AtomicUsize,
+}
+
+impl Shard {
+    fn count(&self, scheme: &Scheme, piece: &Piece) {
+        let has_blocks = scheme.for_blocks().is_some_and(|narrow| narrow.padded_bytes() == piece.data.len());
+        let total = match piece.label.is_scanned() {
+            true if has_blocks => &self.block_bytes,
+            true => &self.document_bytes,
+            false => &self.wide_bytes,
+        };
+        total.fetch_add(piece.data.len(), Relaxed);
+        self.pieces.fetch_add(1, Relaxed);
+    }
+}
+
 impl Cluster {
     pub fn run(self) -> Result<()> {
         match self {
@@ -147,14 +175,15 @@ impl Plan {
             write_toml(&part_file(dir, host), part)
         })?;
         let progress = ProgressBar::new(generated.documents as u64);
-        let genesis = generated.genesis(
-            &tenant,
-            Sizing::new(scheme, self.shape.large_from),
-            &Keyring::founding(&tenant),
-            &|_| Ok(()),
-            &progress,
-        )?;
-        write_binary(&dir.join("genesis"), &genesis)?;
+        let (sizing, shard) = (Sizing::new(scheme, self.shape.large_from), Shard::default());
+        let count = |pieces: &[Piece]| {
+            shard.count(&scheme, &pieces[0]);
+            Ok(())
+        };
+        let genesis = generated.genesis(&tenant, sizing, &Keyring::founding(&tenant), &count, &progress)?;
+        write(&dir.join("shard.json"), &serde_json::to_vec(&shard)?)?;
+        write_binary(&dir.join(GENESIS), &genesis)?;
+        write_binary(&dir.join(BARE_GENESIS), &genesis.without_names())?;
         println!("Copy {0} to every host, and there: lanternfold-trial cluster run {0} HOST --data DIR", dir.display());
         Ok(())
     }

@@ -96,7 +96,7 @@ fn nodes_that_are_told_to_trace_note_the_same_retrievals_and_only_their_times_si
         [ -z "$(find data/nodes/server-3? -name 'trace*')" ]
         cat data/nodes/*/trace.jsonl >all; [ -z "$(tickets ticket all | awk '$1 % 4 != 1')" ]
         TIME='[0-9]{1,8}' SHARE='[1-3]?[0-9]'
-        STEP="\"(found|placed|summed)\",$TIME|\"queued\",$TIME,$TIME|\"asked\",$TIME,$SHARE,[0-6]"
+        STEP="\"(documents|found|placed|summed)\",$TIME|\"queued\",$TIME,$TIME|\"asked\",$TIME,$SHARE,[0-6]"
         STEP+="|\"(answered|refused)\",$TIME,$SHARE|\"enough\",$TIME,[0-9]{4}"
         LINE="\{\"ticket\":[0-9]{1,10},\"began\":[0-9]{16},\"lasted\":$TIME,\"steps\":\[(\[($STEP)\],?)*\]\}"
         [ $(grep -cEx "$LINE" all) = $(wc -l <all) ]"#,

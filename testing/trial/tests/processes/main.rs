@@ -5,6 +5,7 @@ mod outages;
 mod packs;
 mod planted;
 mod sharing;
+mod whole;
 mod workers;
 
 use std::fs::File;

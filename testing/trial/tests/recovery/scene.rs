@@ -117,8 +117,8 @@ impl Scene {
             setup,
             shared: String::new(),
         };
-        let (generated, faults) = (first_contents(*generated, scheme, &operations), self.faults.clone());
-        let history = History { header, generated, operations, faults, costs: Costs::default() };
+        let ((generated, long), faults) = (first_contents(*generated, scheme, &operations), self.faults.clone());
+        let history = History { header, generated, long, operations, faults, costs: Costs::default() };
         assert!(judge(&history, Given::default(), false).unwrap(), "a promise was broken");
         history
     }

@@ -6,7 +6,7 @@ use lanternfold_scheme::Scheme;
 
 use super::{Bound, Index};
 use crate::catalog::seat::empty_digest;
-use crate::catalog::{Commit, Fork, Hands, Location, NameKey, Numbering, Placing, Region, SnapshotId};
+use crate::catalog::{Commit, Fork, Hands, Location, NameKey, Numbering, Placing, Region, SnapshotId, TextIndex};
 
 impl Index {
     /// That of the snapshot `pinned`. `None` as for [`Self::find`].
@@ -83,6 +83,13 @@ impl Index {
         let is_needed = self.numbering.is_some() || regions.contains(&Some(Region::Blocks));
         dealt.iter().for_each(|stripe| deal(&mut regions, stripe));
         is_needed.then(|| self.newest_numbering().placing_for(regions))
+    }
+
+    /// For snapshot 0 of a library that begins with an index of the text, whose stripes from `first_dealt` on are dealt.
+    pub(crate) fn begin_with(&mut self, text_index: TextIndex, first_dealt: usize) {
+        let mut regions = self.regions_of(&self.stripes);
+        regions[first_dealt..].fill(Some(Region::Dealt));
+        (self.text_index, self.numbering) = (text_index.into(), Some(Numbering::founding(&regions).into()));
     }
 
     pub(crate) fn has_stripes_to_place(&self) -> bool {

@@ -120,14 +120,14 @@ impl WideRow {
     /// Every share's piece of a stripe with these ranges, which is the `nth` wide one of its attempt.
     pub fn encode(scheme: &Scheme, attempt: CommitAttempt, nth: u32, ranges: &[impl AsRef<[u8]>]) -> Vec<Piece> {
         let longest = ranges.iter().map(|range| range.as_ref().len()).max().unwrap_or(0);
-        let width = longest.max(1).div_ceil(scheme.lanes).next_multiple_of(64) as u32;
-        let seat = |seat: usize| {
-            let mut bytes = Vec::with_capacity(scheme.capacity(width));
-            bytes.extend_from_slice(ranges.get(seat).map_or(&[], AsRef::as_ref));
-            bytes.resize(scheme.capacity(width), 0);
-            scheme.deal(&bytes)
-        };
+        let width = width_for(scheme, longest);
+        let seat = |seat: usize| dealt(scheme, width, ranges.get(seat).map_or(&[], AsRef::as_ref));
         Piece::encode(scheme, attempt, FIRST_NUMBER | nth, width, &Vec::from_iter((0..scheme.seats).map(seat)))
+    }
+
+    /// The same where every seat has this range, for a small part of the work.
+    pub fn encode_alike(scheme: &Scheme, attempt: CommitAttempt, nth: u32, range: &[u8]) -> Vec<Piece> {
+        Piece::encode_alike(scheme, attempt, FIRST_NUMBER | nth, dealt(scheme, width_for(scheme, range.len()), range))
     }
 
     /// Adds the ranges in its next stripe to the `documents`, one for each lodger, from as many pieces as there are seats.
@@ -147,6 +147,17 @@ impl WideRow {
         }
         Ok(())
     }
+}
+
+fn width_for(scheme: &Scheme, longest_range: usize) -> u32 {
+    longest_range.max(1).div_ceil(scheme.lanes).next_multiple_of(64) as u32
+}
+
+fn dealt(scheme: &Scheme, width: u32, range: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(scheme.capacity(width));
+    bytes.extend_from_slice(range);
+    bytes.resize(scheme.capacity(width), 0);
+    scheme.deal(&bytes)
 }
 
 /// Of a range with its padding.
