@@ -72,7 +72,15 @@ class Traces(unittest.TestCase):
         phases = {phase: [row[f"{phase}_{rank}"] for rank in traces.RANKS] for phase in traces.PHASES}
         expected = {"waiting": [2, 2, 2], "scan": [100, 150, 300], "wire": [40, 40, 40], "answer": [142, 192, 342]}
         self.assertEqual(phases, expected)
-        expected = {"second": 2.5, "kind": "plain read", "queued": 7, "enough": 343, "asked": 11, "answered": 10, "sums": 22}
+        expected = {
+            "second": 2.5,
+            "kind": "plain read",
+            "queued": 7,
+            "enough": 343,
+            "asked": 11,
+            "answered": 10,
+            "sums": 22,
+        }
         expected |= {"asked_again": 0, "last": 9, "lost_to": "scan"}
         self.assertEqual({key: row[key] for key in expected}, expected)
         self.assertEqual(

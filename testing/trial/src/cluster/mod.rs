@@ -13,12 +13,12 @@ use anyhow::Result;
 use host::Host;
 use indicatif::ProgressBar;
 use lanternfold_disk::create_private_folder;
-use lanternfold_node::settings::{NodeKeys, NodeSettings, require_empty, write, write_binary, write_toml};
+use lanternfold_node::settings::{NodeKeys, NodeSettings, read_toml, require_empty, write, write_binary, write_toml};
 use lanternfold_node::workers::{Listed, WorkerList, WorkerSettings};
 use lanternfold_node::{BadInput, bad_input, require};
 use lanternfold_protocol::catalog::{Piece, Sizing};
 use lanternfold_protocol::keyring::Keyring;
-use lanternfold_protocol::trust::{Node, Role, SigningKey};
+use lanternfold_protocol::trust::{Node, Profile, Role, SigningKey};
 use lanternfold_scheme::Scheme;
 use lanternfold_testbed::generated::Generated;
 use lanternfold_testbed::local::DEFAULT_PORT;
@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 const GENESIS: &str = "genesis";
 /// Without it, for the other hosts.
 const BARE_GENESIS: &str = "genesis-bare";
+const SHARD: &str = "shard.json";
 
 #[derive(clap::Subcommand)]
 pub enum Cluster {
@@ -64,6 +65,9 @@ pub struct Plan {
     /// What the generated documents follow from
     #[arg(long, default_value_t = 1)]
     seed: u32,
+    /// An earlier plan of the same library for other hosts. Its genesis is taken over, which spares coding the documents
+    #[arg(long, value_name = "PLAN")]
+    genesis_of: Option<PathBuf>,
     #[command(flatten)]
     shape: Shape,
 }
@@ -97,7 +101,7 @@ struct PlannedWorker {
     keys: NodeKeys,
 }
 
-/// What each server will hold, in `shard.json`.
+/// What each server will hold, in [`SHARD`].
 #[derive(Default, Serialize)]
 struct Shard {
     document_bytes: AtomicUsize,
@@ -142,7 +146,9 @@ impl Plan {
         require_empty(dir)?;
         let addresses: Vec<_> =
             assignments.iter().map(|(role, _, host, port)| (*role, format!("{host}:{port}"))).collect();
-        let (tenant, (mut roster, keys)) = (SigningKey::generate(), enlist("Test cluster", scheme, &addresses));
+        let earlier = self.genesis_of.as_deref().map(|earlier| tenant_of_the_same(earlier, generated, scheme));
+        let tenant = earlier.transpose()?.unwrap_or_else(SigningKey::generate);
+        let (mut roster, keys) = enlist("Test cluster", scheme, &addresses);
         (roster.long_documents, roster.settling_ms) = (self.shape.long_documents, self.shape.settling_ms(scheme));
         create_private_folder(dir)?;
         write_toml(&dir.join("tenant.toml"), &NodeKeys { signing: tenant.clone() })?;
@@ -174,18 +180,29 @@ impl Plan {
             create_private_folder(&part_file(dir, host).with_file_name(""))?;
             write_toml(&part_file(dir, host), part)
         })?;
-        let progress = ProgressBar::new(generated.documents as u64);
+        match &self.genesis_of {
+            Some(earlier) => {
+                for file in [GENESIS, BARE_GENESIS, SHARD] {
+                    std::fs::copy(earlier.join(file), dir.join(file))?;
+                }
+            }
+            None => self.write_genesis(&tenant, generated, scheme)?,
+        }
+        println!("Copy {0} to every host, and there: lanternfold-trial cluster run {0} HOST --data DIR", dir.display());
+        Ok(())
+    }
+
+    fn write_genesis(&self, tenant: &SigningKey, generated: Generated, scheme: Scheme) -> Result<()> {
+        let (dir, progress) = (&self.plan, ProgressBar::new(generated.documents as u64));
         let (sizing, shard) = (Sizing::new(scheme, self.shape.large_from), Shard::default());
         let count = |pieces: &[Piece]| {
             shard.count(&scheme, &pieces[0]);
             Ok(())
         };
-        let genesis = generated.genesis(&tenant, sizing, &Keyring::founding(&tenant), &count, &progress)?;
-        write(&dir.join("shard.json"), &serde_json::to_vec(&shard)?)?;
+        let genesis = generated.genesis(tenant, sizing, &Keyring::founding(tenant), &count, &progress)?;
+        write(&dir.join(SHARD), &serde_json::to_vec(&shard)?)?;
         write_binary(&dir.join(GENESIS), &genesis)?;
-        write_binary(&dir.join(BARE_GENESIS), &genesis.without_names())?;
-        println!("Copy {0} to every host, and there: lanternfold-trial cluster run {0} HOST --data DIR", dir.display());
-        Ok(())
+        write_binary(&dir.join(BARE_GENESIS), &genesis.without_names())
     }
 
     /// Each node's role, index, host and port, in the roster's order.
@@ -216,6 +233,15 @@ impl Plan {
     fn nth_port(&self, host: &str, nth: usize) -> Result<u16, BadInput> {
         (self.port..=u16::MAX).nth(nth).ok_or_else(|| bad_input!("{host} runs out of ports; choose a lower --port"))
     }
+}
+
+/// The tenant of an earlier plan, if that has these documents.
+fn tenant_of_the_same(earlier: &Path, generated: Generated, scheme: Scheme) -> Result<SigningKey> {
+    let profile = Profile::load(earlier.join("reader.toml"))?;
+    let is_the_same =
+        profile.generated == Some(generated.to_string()) && profile.roster.open(&profile.library)?.scheme == scheme;
+    require!(is_the_same, "{} is of another library: {}", earlier.display(), profile.generated.unwrap_or_default());
+    Ok(read_toml::<NodeKeys>(&earlier.join("tenant.toml"))?.signing)
 }
 
 fn plain(host: &str) -> Result<&str, BadInput> {

@@ -48,8 +48,11 @@ fn a_host_builds_its_servers_once_and_never_founds_them_again() {
 #[test]
 fn planned_workers_serve_their_server() {
     shell(
-        r#"lanternfold-trial cluster plan plan --servers localhost --librarians localhost --port $PORT \
-            --workers localhost --documents 100 --slot-bytes 8192 --sizes scanned
+        r#"plan() { lanternfold-trial cluster plan "$@" --librarians localhost --port $PORT \
+            --documents 100 --slot-bytes 8192 --sizes scanned; }
+        plan first --servers elsewhere
+        refuses 2 "of another library" plan plan --servers localhost --genesis-of first --seed 2
+        plan plan --servers localhost --genesis-of first --workers localhost
         lanternfold-trial cluster run plan localhost --data data >out & HOST=$!
         until grep -qs started out; do kill -0 $HOST; sleep 0.1; done
         until lanternfold worker list data/nodes/server-00 >list; grep -q ^serving list; do sleep 0.1; done
