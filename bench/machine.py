@@ -60,12 +60,13 @@ def birth(pid: int) -> str:
         return ""
 
 
-def totals(pids: list[int], interface: str) -> dict[str, float]:
-    """Running totals, for the machine and for the nodes with these processes."""
+def totals(pids: list[int], interface: str, spent: dict[Path, tuple[str, float]]) -> dict[str, float]:
+    """Running totals, for the machine and for the nodes with these processes. `spent` remembers those that end."""
     ticks = Path("/proc/stat").read_text().split()[1:9]
     user, nice, system, idle, waiting, irq, softirq, stolen = (int(count) / TICKS_PER_S for count in ticks)
-    processes = [status_of(Path(f"/proc/{pid}/stat")) for pid in pids]
-    threads = [status_of(task / "stat") for pid in pids for task in Path(f"/proc/{pid}/task").glob("*")]
+    processes = [Path(f"/proc/{pid}") for pid in pids]
+    statuses = {path: status_of(path / "stat") for it in processes for path in [it, *it.glob("task/*")]}
+    spent.update((path, (name, seconds)) for path, (name, seconds, _) in statuses.items() if name)
     lines = Path("/proc/net/dev").read_text().splitlines()
     traffic = next(line.split(":")[1].split() for line in lines if line.strip().startswith(f"{interface}:"))
     disks = [line.split() for line in Path("/proc/diskstats").read_text().splitlines()]
@@ -73,12 +74,12 @@ def totals(pids: list[int], interface: str) -> dict[str, float]:
     memory = {line.split(":")[0]: int(line.split()[1]) for line in Path("/proc/meminfo").read_text().splitlines()}
     counts = {
         "machine_cpu_s": user + nice + system + irq + softirq,
-        "nodes_cpu_s": sum(seconds for _, seconds, _ in processes),
-        "scan_cpu_s": sum(seconds for name, seconds, _ in threads if name == "scan"),
+        "nodes_cpu_s": sum(seconds for path, (_, seconds) in spent.items() if path.parent.name != "task"),
+        "scan_cpu_s": sum(seconds for name, seconds in spent.values() if name == "scan"),
         "stolen_s": stolen,
         "idle_s": idle + waiting,
         "disk_s": sum(int(disk[12]) for disk in disks) / 1e3,
-        "nodes_kb": sum(kb for _, _, kb in processes),
+        "nodes_kb": sum(statuses[process][2] for process in processes),
         "machine_kb": memory["MemTotal"] - memory["MemAvailable"],
         "tcp_kb": int(Path("/proc/net/sockstat").read_text().splitlines()[1].split()[-1]) * PAGE_KB,
         "received_bytes": int(traffic[0]),
