@@ -7,7 +7,7 @@ import { utf8 } from "../src/bytes.ts";
 import type { BlockNumber } from "../src/node/index.ts";
 import { openHalves, QUIET_MS } from "./support/halves.ts";
 import { Library } from "./support/library.ts";
-import { spoiling, type Tap } from "./support/tap.ts";
+import { spoiling, type Tap, withholding } from "./support/tap.ts";
 
 // Slots so small that the index has several stripes, and so wide that four blocks leave no column of a fold unused.
 const library = await Library.start(["--documents", "100", "--relays", "1", "--slot-bytes", "7400"]);
@@ -25,7 +25,8 @@ const numbered = (...blocks: number[]): BlockNumber[] => blocks.map((block) => (
 const setsOf = (relay: Tap) => relay.seen.filter(({ kind }) => kind === "Retrieve");
 
 test("none, one or sixteen blocks, in range or not, take the same four calls, and a block is the same in any position", async () => {
-  const { reader, relays } = await library.reader();
+  const { reader, relays } = await library.reader("reader", { isPatient: true });
+  relays[0].conduct.Pin = withholding([]);
   const index = await reader.textIndex();
   const last = index.generations[0].blocks - 1;
   assert.ok(last > 48);
@@ -61,11 +62,11 @@ test("damage to any of the four replies fails a search, even to one whose blocks
 });
 
 test("a search leaves the queries that an open reader has sent ahead for its next document", async () => {
-  const { reader, relays } = await library.reader();
+  const { reader, relays } = await library.reader("reader", { isPatient: true });
   await reader.follow();
   const index = await reader.textIndex();
-  while (relays[0].count("Prepare") === 0) await sleep(50);
-  await sleep(1200);
+  // It asks after its set only once the relay has said that it keeps that.
+  while (!relays[0].seen.some((it) => it.kind === "GetNews" && it.asked.parked)) await sleep(50);
   await reader.getBlocks(index, numbered(1));
   assert.equal((await reader.get("text 3")).outcome, "found");
   const kinds = setsOf(relays[0]).map(({ asked }) => Object.keys(asked.queries)[0]);
@@ -85,7 +86,7 @@ test("an index that has been replaced is refused before any query is sent", asyn
 test("a search neither ends the quiet of a document that is being drawn, nor takes it from one on its way", async ({
   mock,
 }) => {
-  const { secret, half, sentAt } = await openHalves(library, mock);
+  const { secret, half, sentAt, quietsAt } = await openHalves(library, mock);
   const [index] = await half.textIndex();
 
   const open = (number: number) => {
@@ -98,7 +99,8 @@ test("a search neither ends the quiet of a document that is being drawn, nor tak
     return half.retrieveBlocks(number, round, true);
   };
   const silenceUntil = async (sending: () => Promise<unknown>) => {
-    const from = performance.now();
+    // This thread may have been held up since. If the document has begun no quiet, the silence is not a number.
+    const from = quietsAt.splice(0).at(-1)!;
     sentAt.length = 0;
     await sending();
     return sentAt[0] - from;
@@ -113,7 +115,7 @@ test("a search neither ends the quiet of a document that is being drawn, nor tak
   const afterOpening = await silenceUntil(() => half.refresh());
   await searching;
   assert.deepEqual(
-    [beforeSearch, afterOpening].map((ms) => ms >= 0.7 * QUIET_MS),
+    [beforeSearch, afterOpening].map((ms) => ms >= 0.75 * QUIET_MS),
     [true, true],
     `sent ${beforeSearch} and ${afterOpening} ms into the drawing`,
   );

@@ -5,7 +5,7 @@ import { after, afterEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { noise, SLOT } from "./support/documents.ts";
 import { Library } from "./support/library.ts";
-import { type Exchange, spoiling, type Tap, withholding } from "./support/tap.ts";
+import { type Exchange, spoiling, type Tap, withholding, withoutAStall } from "./support/tap.ts";
 import { hex } from "./support/wire.ts";
 
 // News stays current for as long as writes take to settle, so a busy machine needs longer.
@@ -54,17 +54,25 @@ test("an open reader's aim leaves before its pin is answered, and its queries ha
   );
 });
 
-async function assertSendsTheSame(always: Tap["conduct"]) {
+async function assertSendsTheSame(withheld: number[]) {
+  const always = { Pin: withholding(withheld) };
   const { reader, relay } = await openReader(always, { isPatient: true });
   const sent = new Set<string>();
   const visits = [["full"], ["missing"], ["full", { Retrieve: spoiling(0) }], ["full"]] as const;
   for (const [name, conduct] of visits) {
-    const from = relay.seen.length;
     relay.conduct = { ...always, ...conduct };
-    await reader.get(name).catch(({ kind }) => assert.ok(conduct && kind === "verification"));
-    await untilReady(relay);
+    const { seen, error } = await withoutAStall(async () => {
+      const from = relay.seen.length;
+      const error = await reader.get(name).then(
+        () => undefined,
+        ({ kind }) => String(kind),
+      );
+      await untilReady(relay);
+      return { seen: relay.seen.slice(from), error };
+    });
+    assert.equal(error, conduct && "verification");
     // A certificate follows from a commit, such as a librarian's tidying, as news does. Those are checked below.
-    const calls = relay.seen.slice(from).filter(({ kind }) => !["GetNews", "Certify"].includes(kind));
+    const calls = seen.filter(({ kind }) => !["GetNews", "Certify"].includes(kind));
     sent.add(String(calls.map(({ kind, body }) => `${kind} ${body.length}`).sort()));
   }
   const certified = of(relay, "Certify").map(({ request }) => hex(request.subarray(1, 33)));
@@ -77,12 +85,12 @@ async function assertSendsTheSame(always: Tap["conduct"]) {
 }
 
 test("it sends the same for any name, and when verification fails", async () => {
-  await assertSendsTheSame({});
+  await assertSendsTheSame([]);
 });
 
 test("so it does if its relay withholds four keys, whose shares are sent nothing", async () => {
   const shares = [3, 11, 20, 31];
-  const relay = await assertSendsTheSame({ Pin: withholding(shares) });
+  const relay = await assertSendsTheSame(shares);
   for (const { asked } of of(relay, "Prepare")) {
     const empty = asked.sealed.flatMap((query: number[], share: number) => (query.length > 0 ? [] : [share]));
     assert.deepEqual(empty, shares);

@@ -29,11 +29,12 @@ const keysParkedAt = (relays: Tap[]) =>
     .map(({ asked }) => hex(asked.sealed[0].slice(0, 32)));
 
 test("a pin brings only the keys that the reader lacks", async () => {
-  const { reader, relays } = await library.reader();
+  const { reader, relays } = await library.reader("reader", { isPatient: true });
   const counts: number[] = [];
   for (const relay of relays) {
     relay.conduct.Pin = async (it) => {
-      const round = await it.honest();
+      // A relay does not wait long for a server's key.
+      const round = await it.honestRound(({ keys }) => counts.length > 0 || keys.length === 40);
       counts.push(round.keys.length);
       it.reply(round);
     };

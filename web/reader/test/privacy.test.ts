@@ -10,7 +10,7 @@ import type { Handover } from "../src/secret.ts";
 import { noise, prose, SLOT } from "./support/documents.ts";
 import { openHalves, QUIET_MS } from "./support/halves.ts";
 import { Library } from "./support/library.ts";
-import { spoiling, type Tap, withholding } from "./support/tap.ts";
+import { spoiling, type Tap, withholding, withoutAStall } from "./support/tap.ts";
 import { hex } from "./support/wire.ts";
 
 const library = await Library.start(["--documents", "100", "--long-documents"]);
@@ -23,9 +23,12 @@ afterEach(() => library.closeReaders());
 after(() => library.stop());
 
 /** Everything that a new reader sends for one retrieval and in the pause after it, apart from the random bytes. */
-async function traffic(name: string, slots: Slots, conduct: Tap["conduct"] = {}) {
+const traffic = (name: string, slots: Slots, conduct: Tap["conduct"] = {}) =>
+  withoutAStall(() => visit(name, slots, conduct));
+
+async function visit(name: string, slots: Slots, conduct: Tap["conduct"]) {
   const { reader, relays, librarians } = await library.reader("reader", { isPatient: true });
-  relays[0].conduct = conduct;
+  relays[0].conduct = { Pin: withholding([]), ...conduct };
   const outcome = await reader.get(name, { slots }).then(
     ({ outcome }) => outcome,
     ({ kind }) => kind,
@@ -38,7 +41,7 @@ async function traffic(name: string, slots: Slots, conduct: Tap["conduct"] = {})
   const sent = seen.map(({ kind, incoming, body }) => {
     return JSON.stringify([kind, incoming.url, body.length, { ...incoming.headers, host: undefined }]);
   });
-  return { outcome, sent: sent.sort() };
+  return { outcome, seen, sent: sent.sort() };
 }
 
 for (const slots of [1, 4] as const) {

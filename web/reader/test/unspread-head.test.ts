@@ -58,15 +58,16 @@ for (const who of ["this reader", "the command", "the command without a relay"])
 test("a refresh takes a head that one server alone has shown only with its certificate", async (t) => {
   const library = await Library.start(["--relays", "1", "--settling-ms", "0"]);
   t.after(() => library.closeReaders().then(() => library.stop()));
-  const { reader, relays } = await library.reader("reader", { deadlineMs: 60_000 });
+  const { reader, relays } = await library.reader("reader", { deadlineMs: 60_000, isPatient: true });
   const before = await reader.refresh();
-  // The servers sign one nonce before a write and after it.
+  // The servers sign one nonce before a write and after it. A probe that shared either round would change its challenge.
   relays[0].conduct.Pin = async (exchange) => {
     delete relays[0].conduct.Pin;
     exchange.hold();
-    const old = await exchange.honest();
+    const alone = () => exchange.honestRound(({ nonces }) => nonces.length === 1);
+    const old = await alone();
     await library.put("new", noise(10));
-    const ahead = (await exchange.honest()).pinned.attestations.find(([, { head }]: any) => head.id.number > before);
+    const ahead = (await alone()).pinned.attestations.find(([, { head }]: any) => head.id.number > before);
     const behind = old.pinned.attestations.filter(([share]: [number]) => share !== ahead[0]);
     exchange.reply({ ...old, pinned: { ...old.pinned, attestations: [ahead, ...behind] } });
   };

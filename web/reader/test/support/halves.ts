@@ -9,12 +9,13 @@ import type { Library } from "./library.ts";
 
 export const QUIET_MS = 400;
 
-/** `sentAt` gathers the moment of each request. */
+/** `sentAt` gathers the moment of each request, and `quietsAt` those at which a quiet is about to begin or be renewed. */
 export async function openHalves(library: Library, mock: TestContext["mock"]) {
+  const quietsAt: number[] = [];
   // A real channel would keep this process running.
   Object.assign(globalThis, {
     BroadcastChannel: class {
-      postMessage() {}
+      postMessage = () => void quietsAt.push(performance.now());
     },
   });
   const { config, session } = await loadProfile(join(library.home, "reader.toml"));
@@ -27,5 +28,5 @@ export async function openHalves(library: Library, mock: TestContext["mock"]) {
     sentAt.push(performance.now());
     return send(url, init);
   });
-  return { secret, half, sentAt };
+  return { secret, half, sentAt, quietsAt };
 }

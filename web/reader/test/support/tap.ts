@@ -15,6 +15,9 @@ function kindOf(request: Bytes): string {
   return KINDS.get(request[0])!;
 }
 
+/** A relay whose servers are silent for a moment says so, or that keys which the reader lacks would do instead. */
+const FOR_A_STALL = ["FewHeard", "UnknownKey"];
+
 /** One request, and the ways to answer it. */
 export class Exchange {
   /** The name of a call, such as `Pin`, or `blob` or `alive`. */
@@ -28,6 +31,7 @@ export class Exchange {
   readonly #front: string;
   #asked?: unknown;
   #beats?: NodeJS.Timeout;
+  #refusal?: Bytes;
 
   constructor(front: string, incoming: IncomingMessage, body: Bytes, response: ServerResponse) {
     this.request = body.subarray(body.length && 8 + new DataView(body.buffer).getUint32(0, true));
@@ -47,8 +51,15 @@ export class Exchange {
   async pass() {
     const { status, body } = await this.ask();
     this.response.writeHead(status).flushHeaders();
-    for await (const chunk of (body ?? []) as AsyncIterable<Uint8Array>) this.response.write(chunk);
+    const chunks: Bytes[] = [];
+    for await (const chunk of (body ?? []) as AsyncIterable<Bytes>) (chunks.push(chunk), this.response.write(chunk));
+    if (this.body.length > 0) this.#outcomeIn(concat(chunks));
     this.response.end();
+  }
+
+  /** Whether the front itself has refused it, as it may on a busy machine whatever was asked for. */
+  get metAStall(): boolean {
+    return this.#refusal !== undefined && FOR_A_STALL.includes(decode("Refusal", this.#refusal));
   }
 
   ask(): Promise<Response> {
@@ -61,10 +72,18 @@ export class Exchange {
   }
 
   async honestBytes(): Promise<Bytes> {
-    const bytes = new Uint8Array(await (await this.ask()).arrayBuffer());
-    const outcome = bytes.subarray(bytes.findIndex(Boolean));
+    const outcome = this.#outcomeIn(new Uint8Array(await (await this.ask()).arrayBuffer()));
     if (outcome[0] !== 1) throw new Error("the front has refused");
     return outcome.subarray(5);
+  }
+
+  /** The front's own round for this pin. It is asked again until one `fits`. */
+  async honestRound(fits: (round: any) => boolean): Promise<any> {
+    for (let tries = 0; tries < 20; tries++) {
+      const round = await this.honest();
+      if (fits(round)) return round;
+    }
+    throw new Error("no round fits");
   }
 
   /** With these fields, or these very bytes. */
@@ -81,6 +100,13 @@ export class Exchange {
   hold() {
     this.#beats = setInterval(() => this.response.write(Uint8Array.of(0)), 100);
     this.response.on("close", () => clearInterval(this.#beats));
+  }
+
+  /** What follows the beats. */
+  #outcomeIn(bytes: Bytes): Bytes {
+    const outcome = bytes.subarray(bytes.findIndex(Boolean));
+    if (outcome[0] === 2) this.#refusal = outcome.subarray(5);
+    return outcome;
   }
 
   #end(status: number, kind: number, bytes: Uint8Array) {
@@ -145,8 +171,17 @@ export const spoiling = (fromEnd: number) => async (exchange: Exchange) => {
   exchange.reply(reply);
 };
 
-/** A relay's conduct: its pins lack the keys of these shares. */
+/** Visits are compared by what the reader does of itself. So one is made again if the calls that it has `seen` met a stall. */
+export async function withoutAStall<T extends { seen: Exchange[] }>(visit: () => Promise<T>): Promise<T> {
+  for (let tries = 0; tries < 5; tries++) {
+    const made = await visit();
+    if (!made.seen.some(({ metAStall }) => metAStall)) return made;
+  }
+  throw new Error("the relay has refused a call in every visit");
+}
+
+/** A relay's conduct: its pins lack the keys of these shares. A reader's first lacks no other, however late its server is. */
 export const withholding = (shares: number[]) => async (exchange: Exchange) => {
-  const round = await exchange.honest();
+  const round = await exchange.honestRound(({ keys }) => keys.length <= shares.length || keys.length === 40);
   exchange.reply({ ...round, keys: round.keys.filter(([share]: [number]) => !shares.includes(share)) });
 };
