@@ -74,12 +74,10 @@ impl Librarian {
 /// `None` unless the catalog has reached that snapshot.
 fn places(seating: &Seating, GetUnheld { snapshot, keys: ShortKeys(keys) }: GetUnheld) -> Option<Places> {
     (seating.catalog.snapshot() >= snapshot).then_some(())?;
-    let of_key = |key| Some((key, vec![seating.stripe_of(seating.catalog.directory().get(key)?)?.1]));
-    let mut places = Places::from_iter(keys.into_iter().filter_map(of_key));
-    for (_, row) in seating.catalog.wide().iter().filter(|(_, row)| row.kept_by.is_none()) {
-        for lodger in &row.lodgers {
-            places.entry(lodger.key).and_modify(|roots| roots.extend(&row.roots));
-        }
-    }
-    Some(places)
+    let of_key = |key| {
+        let (_, stripe) = seating.stripe_of(seating.catalog.directory().get(key)?)?;
+        let wide = seating.catalog.wide().live_with_key(key).flat_map(|(_, row)| row.roots.iter().copied());
+        Some((key, [stripe].into_iter().chain(wide).collect()))
+    };
+    Some(keys.into_iter().filter_map(of_key).collect())
 }

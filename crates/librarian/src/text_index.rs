@@ -55,7 +55,13 @@ impl IndexWrite {
                 names.into_iter().zip(blocks).for_each(|(name, block)| plan.put_block(name, block.clone(), *are_dealt));
             }
             Self::Switch(new) => {
-                let is_whole = |&Generation { id, blocks }| (0..blocks).all(|number| plan.has(&id.block(number)));
+                // Each switch lists millions of blocks, of which this commit has changed hardly any.
+                let is_whole = |&generation @ Generation { id, blocks }| {
+                    match plan.names.range(id.block(0)..id.block(blocks)).next() {
+                        None => plan.catalog().has_all_of(generation),
+                        Some(_) => (0..blocks).all(|number| plan.has(&id.block(number))),
+                    }
+                };
                 let is_usable = |generation: &Generation| !plan.text_index().has_overtaken(generation.id);
                 if new.switched != plan.text_index().switched
                     || !new.generations.iter().all(|generation| is_usable(generation) && is_whole(generation))
@@ -72,15 +78,16 @@ impl IndexWrite {
 /// Erases blocks that nobody will search, until the commit `is_full`. Returns whether there were any.
 pub fn erase_unused(plan: &mut SeatingPlan, is_full: impl Fn(&SeatingPlan) -> bool) -> bool {
     let (catalog, in_use) = (plan.catalog(), plan.text_index().clone());
-    let unused = || catalog.blocks_unused_by(&in_use);
-    let waiting: BTreeSet<_> = unused().map(|(id, _)| id).filter(|&id| !in_use.has_overtaken(id)).collect();
+    let unused = || catalog.generations().filter(|&id| !in_use.uses(id));
+    let waiting: BTreeSet<_> = unused().filter(|&id| !in_use.has_overtaken(id)).collect();
     let kept: Vec<_> = waiting.into_iter().rev().take(MOST_WAITING).collect();
     let mut has_erased = false;
-    for (generation, number) in unused().filter(|(generation, _)| !kept.contains(generation)) {
+    let unwanted = unused().filter(|id| !kept.contains(id));
+    for block in unwanted.flat_map(|id| catalog.blocks_of(id).map(move |number| id.block(number))) {
         if is_full(plan) {
             break;
         }
-        has_erased |= plan.remove(&generation.block(number));
+        has_erased |= plan.remove(&block);
     }
     has_erased
 }

@@ -70,7 +70,7 @@ pub async fn write(
     // A row of one document keeps its pieces whatever becomes of that. A shared one must be coded anew, or readers could
     // go on fetching what has left it.
     let (mut rewritten, mut uncoded) = (Vec::new(), BTreeMap::new());
-    for (id, row) in plan.catalog.wide().iter() {
+    for (id, row) in plan.rows_in_question(loses_versions) {
         let before = Standing::of(row);
         if plan.has_lost(id) {
             widened.changes.dropped.push(id);

@@ -48,7 +48,7 @@ impl Written {
     /// a long document has a text, and a long version has a row for as long as it is kept.
     pub fn check_text_of(&self, pdf: &Name, seen: Seen, catalog: &Catalog) -> Result<(), Refusal> {
         let key = catalog.keyring().tag(pdf).short();
-        let has_a_row = || catalog.wide().iter().any(|(_, row)| row.lodgers.iter().any(|lodger| lodger.key == key));
+        let has_a_row = || catalog.wide().with_key(key).next().is_some();
         let mut later = self.displacements.get(pdf).into_iter().flatten().filter(|&&(at, _)| at > seen.snapshot);
         let may_have = later.any(|&(_, entry)| catalog.archive().holder_of(entry).is_none() || has_a_row());
         if may_have { Err(Refusal::Changed) } else { Ok(()) }

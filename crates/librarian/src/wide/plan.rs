@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Catalog, Limits, Lodger, Name, RowId, WideRow};
+use lanternfold_protocol::catalog::{Catalog, Lodger, Name, RowId, WideRow};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_scheme::Scheme;
 
@@ -90,12 +90,12 @@ impl<'a> WidePlan<'a> {
             Supply::Held => Err(Refusal::Missing),
             // Two rows with the same pieces would lose them when either went. The other may have another name by now.
             Supply::Shelved(roots) => {
-                let rows = self.catalog.wide().iter().filter(|(_, row)| row.slots() > Limits::ENCLOSED_SLOTS);
+                let is_held = roots.iter().any(|&root| self.catalog.wide().has_chunk(root));
                 let arrivals = self.arrivals.values().filter_map(|supply| match supply {
                     Supply::Shelved(roots) => Some(roots),
                     _ => None,
                 });
-                match rows.map(|(_, row)| &row.roots).chain(arrivals).flatten().any(|root| roots.contains(root)) {
+                match is_held || arrivals.flatten().any(|root| roots.contains(root)) {
                     true => Err(Refusal::Invalid("these chunks belong to another write".into())),
                     false => Ok(()),
                 }
@@ -110,7 +110,7 @@ impl<'a> WidePlan<'a> {
             *standing = Standing::Kept(entry);
             return;
         }
-        for (id, row) in self.catalog.wide().iter().filter(|(_, row)| row.kept_by.is_none() && has_key(row, key)) {
+        for (id, row) in self.catalog.wide().live_with_key(key) {
             for &lodger in row.lodgers.iter().filter(|lodger| lodger.key == key) {
                 self.standings.entry(lodger).or_insert(Standing::Kept(entry));
             }
@@ -164,6 +164,15 @@ impl<'a> WidePlan<'a> {
         self.lost.contains(&id)
     }
 
+    /// The rows that it may change, in order. Those of earlier versions may change too, if the commit `loses_versions`.
+    pub(super) fn rows_in_question(&self, loses_versions: bool) -> BTreeMap<RowId, &'a Arc<WideRow>> {
+        let wide = self.catalog.wide();
+        let named = self.standings.keys().chain(self.renamed.keys()).flat_map(|lodger| wide.with_key(lodger.key));
+        let lost = self.lost.iter().filter_map(|&id| Some((id, wide.get(id)?)));
+        let kept = wide.iter().take_while(|_| loses_versions).filter(|(_, row)| row.kept_by.is_some());
+        named.chain(lost).chain(kept).collect()
+    }
+
     pub(super) fn standing_of(&self, lodger: &Lodger) -> Option<Standing> {
         self.standings.get(lodger).copied()
     }
@@ -182,14 +191,8 @@ impl<'a> WidePlan<'a> {
         let (seats, mut counts) = (self.scheme.seats, BTreeMap::<usize, usize>::new());
         new.filter_map(|lodger| lodger.stub.size_group()).for_each(|group| *counts.entry(group).or_default() += 1);
         let of_group = |(group, count): (usize, usize)| {
-            let is_sparse = |(id, row): &(RowId, &Arc<WideRow>)| {
-                row.lodgers.first().is_some_and(|first| first.stub.size_group() == Some(group))
-                    && 2 * row.lodgers.len() <= seats
-                    && row.kept_by.is_none()
-                    && !dropped.contains(id)
-            };
-            let (sparse, mut free) =
-                (Vec::from_iter(self.catalog.wide().iter().filter(is_sparse)), seats - count % seats);
+            let sparse = self.catalog.wide().of_group(group, seats / 2).filter(|(id, _)| !dropped.contains(id));
+            let (sparse, mut free) = (Vec::from_iter(sparse), seats - count % seats);
             (free < seats && sparse.iter().map(|(_, row)| row.lodgers.len()).sum::<usize>() >= free).then(|| {
                 let mut fits = |row: &WideRow| free.checked_sub(row.lodgers.len()).map(|rest| free = rest).is_some();
                 sparse.into_iter().filter(|(_, row)| fits(row)).map(|(id, row)| (id, row.clone())).collect()
@@ -201,8 +204,4 @@ impl<'a> WidePlan<'a> {
     fn has(&self, lodger: Lodger) -> bool {
         self.arrivals.contains_key(&lodger) || self.catalog.wide().holder_of(lodger).is_some()
     }
-}
-
-fn has_key(row: &WideRow, key: u64) -> bool {
-    row.lodgers.iter().any(|lodger| lodger.key == key)
 }

@@ -197,6 +197,14 @@ impl Listing {
         pages.iter().flat_map(move |page| page.rows(std::mem::take(&mut start)..page.len()))
     }
 
+    /// How many rows lie from `first` to `last`. It reads no name in between.
+    pub(super) fn count(&self, first: &str, last: &str) -> usize {
+        let [start, end] = [first, last].map(|name| self.page_of(name));
+        let before = |page: usize, name| self.pages.get(page).map_or(0, |page| page.position(name));
+        let whole: usize = self.pages[start..end].iter().map(|page| page.len()).sum();
+        whole + before(end, last) + usize::from(self.row(last).is_some()) - before(start, first)
+    }
+
     /// Lays these rows over its own.
     pub(super) fn take_in(&mut self, table: &Table) {
         self.last_serial = self.last_serial.max(table.last_serial);

@@ -12,7 +12,7 @@ use crate::catalog::run::{SEGMENT_BYTES, seal_logged};
 use crate::catalog::table::Row;
 use crate::catalog::text_index::BLOCK_MARK;
 use crate::catalog::{
-    Archive, Checkpoint, Commit, Details, Directory, Entry, GenerationId, History, Index, Listed, Listing, Manifest,
+    Archive, Checkpoint, Commit, Details, Directory, Entry, Generation, GenerationId, History, Index, Listed, Listing, Manifest,
     Move, Name, NewRun, Part, PublicCatalog, Receipt, Runs, SealedCatalog, SealedListing, Sizing, SnapshotId, Stripe,
     Summary, Table, Tally, TextIndex, WideRow, WideRows, WriteId,
 };
@@ -265,12 +265,24 @@ impl Catalog {
         self.listing().rows(&BLOCK_MARK.to_string()).map_while(|row| GenerationId::of_block(row.name))
     }
 
-    /// The same without those of the generations that an `index` uses, which it takes no time over.
-    pub fn blocks_unused_by(&self, index: &TextIndex) -> impl Iterator<Item = (GenerationId, u32)> {
-        let from = |first: &str| self.listing().rows(first).map_while(|row| GenerationId::of_block(row.name));
-        let after = move |&(id, _): &(GenerationId, u32)| from(id.block(u32::MAX).as_str()).find(|next| next.0 > id);
-        let unused = std::iter::successors(self.blocks().next(), after).filter(|&(id, _)| !index.uses(id));
-        unused.flat_map(move |(id, first)| from(id.block(first).as_str()).take_while(move |block| block.0 == id))
+    /// The generations of those, in order. It takes no time over their blocks.
+    pub fn generations(&self) -> impl Iterator<Item = GenerationId> {
+        let after = |&id: &GenerationId| self.blocks_from(id.block(u32::MAX)).map(|it| it.0).find(|&next| next > id);
+        std::iter::successors(self.blocks().next().map(|(id, _)| id), after)
+    }
+
+    /// The numbers of one generation's blocks that are stored.
+    pub fn blocks_of(&self, id: GenerationId) -> impl Iterator<Item = u32> {
+        self.blocks_from(id.block(0)).map_while(move |(own, number)| (own == id).then_some(number))
+    }
+
+    fn blocks_from(&self, first: Name) -> impl Iterator<Item = (GenerationId, u32)> {
+        self.listing().rows(first.as_str()).map_while(|row| GenerationId::of_block(row.name))
+    }
+
+    /// Whether all of a generation's blocks are stored.
+    pub fn has_all_of(&self, Generation { id, blocks }: Generation) -> bool {
+        blocks == 0 || self.listing().count(id.block(0).as_str(), id.block(blocks - 1).as_str()) == blocks as usize
     }
 
     /// What became of a recent write.

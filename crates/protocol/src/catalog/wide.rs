@@ -8,9 +8,10 @@ mod chunks;
 mod class;
 mod coding;
 mod finding;
+mod lookup;
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -20,18 +21,24 @@ pub use self::class::Class;
 pub use self::coding::{Ranges, Stub};
 pub(crate) use self::finding::RowChanges;
 pub use self::finding::{Berth, WideIndex};
+use self::lookup::Lookup;
 use crate::catalog::{Commit, Entry, Limits, NameKey};
 use crate::trust::Digest;
 use crate::trust::encoding::at_most;
 
-/// The wide rows of one snapshot.
+/// The wide rows of one snapshot. Clones share them until either changes.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct WideRows {
-    rows: BTreeMap<RowId, Arc<WideRow>>,
+    rows: Arc<BTreeMap<RowId, Arc<WideRow>>>,
     /// The last snapshot that dropped any. Every later one's rows follow from their ids.
     last_drop: u64,
     /// See [`WideIndex::longest_plain`].
     longest_plain: u32,
+    /// These two follow from the rows. Each is made when it is first needed, and then kept up to date.
+    #[serde(skip)]
+    lookup: Arc<OnceLock<Lookup>>,
+    #[serde(skip)]
+    kept_bytes: OnceLock<u64>,
 }
 
 /// Queries number the rows in this order.
@@ -96,7 +103,8 @@ impl WideRows {
     }
 
     pub(crate) fn begin_with(&mut self, rows: Vec<WideRow>) {
-        self.rows = (0..).zip(rows).map(|(nth, row)| (RowId { added: 0, nth }, row.into())).collect();
+        let rows = (0..).zip(rows).map(|(nth, row)| (RowId { added: 0, nth }, row.into()));
+        (self.rows, self.lookup, self.kept_bytes) = (Arc::new(rows.collect()), Arc::default(), OnceLock::new());
     }
 
     /// Every row, in order.
@@ -104,21 +112,45 @@ impl WideRows {
         self.rows.iter().map(|(&id, row)| (id, row))
     }
 
+    /// The row with this id.
+    pub fn get(&self, id: RowId) -> Option<&Arc<WideRow>> {
+        self.rows.get(&id)
+    }
+
+    /// The rows that have any version of the name with this [key](Lodger::key), in order.
+    pub fn with_key(&self, key: u64) -> impl Iterator<Item = (RowId, &Arc<WideRow>)> {
+        self.lookup().with_key(key).map(|id| (id, &self.rows[&id]))
+    }
+
+    /// Those of them that queries cover.
+    pub fn live_with_key(&self, key: u64) -> impl Iterator<Item = (RowId, &Arc<WideRow>)> {
+        self.with_key(key).filter(|(_, row)| row.kept_by.is_none())
+    }
+
+    /// The rows of this [size group](Stub::size_group) that queries cover, and that have at most so many documents, in order.
+    pub fn of_group(&self, group: usize, most_lodgers: usize) -> impl Iterator<Item = (RowId, &Arc<WideRow>)> {
+        BTreeSet::from_iter(self.lookup().of_group(group, most_lodgers)).into_iter().map(|id| (id, &self.rows[&id]))
+    }
+
+    /// Whether this is the root of a stripe of a document that is too long to come with its write.
+    pub fn has_chunk(&self, root: Digest) -> bool {
+        self.lookup().has_root(root)
+    }
+
     /// The row that has this document.
     pub fn holder_of(&self, lodger: Lodger) -> Option<(RowId, &Arc<WideRow>)> {
-        self.iter().find(|(_, row)| row.lodgers.contains(&lodger))
+        self.with_key(lodger.key).find(|(_, row)| row.lodgers.contains(&lodger))
     }
 
     /// The long document that has this name now.
     pub fn standing(&self, name: NameKey) -> Option<Lodger> {
-        let (key, live) = (name.short(), self.rows.values().filter(|row| row.kept_by.is_none()));
-        live.flat_map(|row| &row.lodgers).find(|lodger| lodger.key == key).copied()
+        let key = name.short();
+        self.live_with_key(key).flat_map(|(_, row)| &row.lodgers).find(|lodger| lodger.key == key).copied()
     }
 
     /// The stored bytes of the earlier versions.
     pub(crate) fn kept_bytes(&self) -> u64 {
-        let kept = self.rows.values().filter(|row| row.kept_by.is_some()).flat_map(|row| &row.lodgers);
-        kept.map(|lodger| u64::from(lodger.stub.stored)).sum()
+        *self.kept_bytes.get_or_init(|| self.rows.values().map(|row| row.kept_bytes()).sum())
     }
 
     /// The last snapshot that dropped a row.
@@ -132,12 +164,28 @@ impl WideRows {
     }
 
     pub(crate) fn apply(&mut self, commit: &Commit) {
-        for id in &commit.wide.dropped {
-            self.rows.remove(id);
+        for &id in &commit.wide.dropped {
+            self.set(id, None);
             self.last_drop = commit.number;
         }
-        self.rows.extend(commit.new_rows().map(|(id, row)| (id, row.clone())));
+        commit.new_rows().for_each(|(id, row)| self.set(id, Some(row)));
         self.longest_plain = self.longest_plain.max(commit.longest_plain);
+    }
+
+    fn set(&mut self, id: RowId, new: Option<&Arc<WideRow>>) {
+        let rows = Arc::make_mut(&mut self.rows);
+        let old = if let Some(new) = new { rows.insert(id, new.clone()) } else { rows.remove(&id) };
+        if let Some(lookup) = Arc::make_mut(&mut self.lookup).get_mut() {
+            old.iter().for_each(|old| lookup.remove((id, old)));
+            new.iter().for_each(|new| lookup.insert((id, new)));
+        }
+        if let Some(bytes) = self.kept_bytes.get_mut() {
+            *bytes = *bytes + new.map_or(0, |new| new.kept_bytes()) - old.map_or(0, |old| old.kept_bytes());
+        }
+    }
+
+    fn lookup(&self) -> &Lookup {
+        self.lookup.get_or_init(|| Lookup::of(self.rows.iter().map(|(&id, row)| (id, &**row))))
     }
 }
 
@@ -162,6 +210,10 @@ impl WideRow {
     /// Whether a retrieval of this class covers it.
     pub fn is_in(&self, class: Class) -> bool {
         self.kept_by.is_none() && self.slots() <= class.slots()
+    }
+
+    fn kept_bytes(&self) -> u64 {
+        self.kept_by.map_or(0, |_| self.lodgers.iter().map(|lodger| u64::from(lodger.stub.stored)).sum())
     }
 }
 

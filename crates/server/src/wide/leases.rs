@@ -101,7 +101,7 @@ impl Leases {
             self.rows.insert(id, (row.clone(), row.slots()));
         }
         let deleted = BTreeSet::from_iter(commit.moves.iter().filter(|it| it.to.is_none()).map(|it| it.key));
-        for (id, dropped) in &mut self.dropped {
+        for (id, dropped) in self.dropped.iter_mut().take_while(|_| !deleted.is_empty()) {
             if self.rows[id].0.lodgers.iter().any(|lodger| deleted.contains(&lodger.key)) {
                 dropped.deleted_at.get_or_insert_with(Instant::now);
                 dropped.is_leased &= !is_from_before_the_start;
@@ -162,7 +162,8 @@ impl Leases {
             self.rows.remove(&id);
             self.oldest = self.oldest.max(dropped.by);
         }
-        self.dropped.iter_mut().for_each(|(id, it)| it.is_leased &= it.at.elapsed() < lease(self.rows[id].1));
+        let leased = self.dropped.iter_mut().filter(|(_, it)| it.is_leased);
+        leased.for_each(|(id, it)| it.is_leased = it.at.elapsed() < lease(self.rows[id].1));
         let lifetime = |tag, last| if is_in_doubt(&self.purged, tag, last) { RETENTION } else { HOLD_LIFETIME };
         self.shelved.retain(|&(tag, _), &mut (_, last)| last.elapsed() < lifetime(tag, last));
         self.purged.retain(|_, at| at.elapsed() < HOLD_LIFETIME);
