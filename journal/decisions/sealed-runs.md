@@ -73,5 +73,5 @@ but 40 peers' "not held here" outvoted it. Servers now have a request of their o
 - With one or two librarians, a thief of a key can name a checkpoint that does not open, or seal a commit's names under a generation that will never come. Librarians then stop, rather than take the names for absent and give their seats away.
   Such a thief could always purge everything, but revoking it used to bring writes back.
 - Two librarians must compress alike. Builds with different versions of zstd may not, and checkpoints then wait until two agree. Only the librarian's log says so.
-- `sync`, `put` of a folder, `purge` and `give-up` still open the whole listing, and `restore` the whole log. `export` and `log` hold something for each kept version, and `log` 80 bytes for each commit. Founding a library from an export holds all its lists.
+- [Some commands](commands-at-ten-million.md#what-is-open) still open the whole listing. `export` and `log` hold something for each kept version, and `log` 80 bytes for each commit. Founding a library from an export holds all its lists.
 - A checkpoint still has each server pass over its directory and hash every blob, off the path of commits.

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use lanternfold_protocol::Refusal;
-use lanternfold_protocol::catalog::{Listing, Part, SealedListing};
+use lanternfold_protocol::catalog::{Listing, Name, Part, SealedListing};
 use lanternfold_protocol::keyring::CollectionId;
+use lanternfold_protocol::trust::Role;
 
-use crate::network::NetworkHalf;
+use crate::network::{NetworkHalf, Place};
 use crate::{Client, Error};
 
 impl Client {
@@ -37,6 +38,27 @@ impl Client {
     pub async fn spool_listing(&self) -> Result<SealedListing, Error> {
         let marks = self.marks.clone();
         self.ask(|network| async move { network.spool_listing(&marks).await }).await?
+    }
+
+    /// The newest listing with only the names that start with `prefix`, for which it fetches a few MB however large the library
+    /// is. With an `earlier` one of that prefix, it fetches what has changed. It is for writers: others see about where the prefix lies.
+    pub async fn listing_under(&self, prefix: &str, earlier: Option<&Listing>) -> Result<Listing, Error> {
+        let collection = self.scoped(Name::new("-").expect("that is a name")).await?.collection();
+        let earlier = earlier.into_iter().cloned().collect();
+        Ok(self.listings_under(vec![(collection, prefix.into())], earlier).await?.swap_remove(0))
+    }
+
+    pub(crate) async fn listings_under(
+        &self,
+        places: Vec<Place>,
+        earlier: Vec<Listing>,
+    ) -> Result<Vec<Listing>, Error> {
+        self.require(Role::Writer, "writing")?;
+        let (marks, sought) = (self.marks.clone(), places.clone());
+        let found = self.ask(|network| async move { network.listings_under(&marks, &sought, &earlier).await }).await?;
+        // She may have been removed since the last refresh.
+        places.iter().try_for_each(|&(collection, _)| self.keyring().sealer(collection).map(drop))?;
+        found
     }
 
     /// Every document's name and details as of the last refresh, by any process that shares our state. Asking sends

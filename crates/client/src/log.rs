@@ -17,8 +17,9 @@ pub use self::pages::LogPages;
 use crate::Mismatch;
 
 /// Every write since the library began, checked against one snapshot.
+#[derive(Default)]
 pub struct Log {
-    /// The first is number 1.
+    /// The first is number 1. It may have [only some](crate::Admin::log_about).
     pub entries: Vec<Logged>,
     /// What is missing, if an admin has given up pages that the servers had lost.
     pub gap: Option<Gap>,
@@ -26,6 +27,8 @@ pub struct Log {
     ends: Vec<LogEnd>,
     /// The same, by a hash of all that was read. After a gap the manifests' hash no longer vouches for what came before.
     ends_as_read: Vec<LogEnd>,
+    /// The number of the last entry that is lost, or 0.
+    last_lost: u64,
     pub(crate) read_at: u64,
 }
 
@@ -118,7 +121,7 @@ impl Log {
     ) -> Result<Self, Mismatch> {
         let versions = archive.shelf(Shelf::Versions).iter().flat_map(|volume| &volume.versions);
         let kept: BTreeMap<_, _> = versions.map(|kept| (kept.entry, kept.tag)).collect();
-        let mut log = Self { entries: Vec::new(), gap: None, ends: Vec::new(), ends_as_read: Vec::new(), read_at: 0 };
+        let mut log = Self::default();
         let pages = pages.filter(|item| item.entry != Item::AFTER_A_MOVE).enumerate();
         let last_mark = pages.clone().filter(|(_, item)| item.entry == Item::AFTER_A_LOSS).map(|(at, _)| at).max();
         // The manifests hash the sealed pages. What people note down must outlast the keys, so that is of the plain ones.
@@ -166,6 +169,9 @@ impl Log {
         }
         let gap = self.gap.get_or_insert(Gap { lost: 0, intact, resumed: 0 });
         (gap.lost, gap.resumed) = (gap.lost + (end.entries - intact), end.entries);
+        if end.entries > intact {
+            self.last_lost = end.entries;
+        }
         self.ends.push(end);
         self.ends_as_read.push(LogEnd { entries: end.entries, ..self.end().after(0, Digest::of(&encode(&end))) });
         Ok(())
@@ -252,7 +258,7 @@ impl Log {
         let displacing = || earlier.find(|one| one.write.existed && !is_bare_loss(one)).filter(|one| one.is_kept);
         match restoring.or_else(displacing) {
             None => Undo::NotKept,
-            Some(one) if one.number < self.last_lost() => Undo::Untold(one.number),
+            Some(one) if one.number < self.last_lost => Undo::Untold(one.number),
             Some(_) if restoring.is_some() => Undo::Done,
             Some(one) => Undo::Restore(Some(one.number)),
         }
@@ -267,7 +273,7 @@ impl Log {
             histories.entry(&one.write.name).or_default().push(one);
         }
         let is_unwanted = |one: &Logged| unwanted.contains(&one.number);
-        let last_lost = self.last_lost();
+        let last_lost = self.last_lost;
         let way_back = |away: &Logged| way_back(away, &histories, is_unwanted);
         // A text is held against what its PDF will be once that has been undone too.
         let is_stray_text = |one: &Logged| {
@@ -281,11 +287,6 @@ impl Log {
         };
         let undo = |name| undo(&histories[name], last_lost, is_unwanted, is_stray_text, way_back);
         names.into_iter().map(|name| (name, undo(name))).collect()
-    }
-
-    /// The number of the last entry that is missing, or 0.
-    fn last_lost(&self) -> u64 {
-        self.gap.and_then(|gap| (1..=gap.resumed).rfind(|&number| self.entry(number).is_none())).unwrap_or(0)
     }
 
     /// Whether what this entry displaced is the text of another PDF than the one that has the name now.

@@ -139,17 +139,26 @@ impl Client {
 
     /// At one snapshot. A PDF's text moves with its PDF, and is left out.
     async fn documents_under(&self, places: [(CollectionId, &str); 2]) -> Result<[Vec<Found>; 2], Error> {
-        let spooled = match self.refresh_listing_unless_large().await? {
-            Some(_) => None,
-            // A page has no scratch files.
-            None if cfg!(target_family = "wasm") => self.refresh_listing().await.map(|_| None)?,
-            None => Some(self.spool_listing().await?),
-        };
-        let list = |(collection, prefix): (CollectionId, &str)| {
+        let (mut sought, mut spooled) = (Vec::new(), None);
+        if self.refresh_listing_unless_large().await?.is_none() {
+            if places.iter().all(|(_, prefix)| !prefix.is_empty()) {
+                sought = self.listings_under(places.map(|(of, prefix)| (of, prefix.into())).into(), Vec::new()).await?;
+            } else if cfg!(target_family = "wasm") {
+                // A page has no scratch files.
+                self.refresh_listing().await?;
+            } else {
+                spooled = Some(self.spool_listing().await?);
+            }
+        }
+        let list = |nth: usize| {
+            let (collection, prefix) = places[nth];
             let found = |it: Listed| {
                 let rest = it.name.strip_prefix(prefix).filter(|_| !it.is_text)?;
                 Some(Found { rest: rest.into(), bytes: it.bytes, serial: it.serial })
             };
+            if let Some(listing) = sought.get(nth) {
+                return Ok(listing.iter().filter_map(found).collect());
+            }
             let Some(spooled) = &spooled else {
                 let listing = self.listing_of(collection)?.ok_or(Outage::NoCatalog)?;
                 return Ok(listing.starting_with(prefix).filter_map(found).collect());
@@ -160,7 +169,7 @@ impl Client {
             }
             Ok::<_, Error>(all)
         };
-        Ok([list(places[0])?, list(places[1])?])
+        Ok([list(0)?, list(1)?])
     }
 }
 

@@ -19,10 +19,10 @@ use crate::{Admin, Error};
 pub struct SpooledCatalog {
     /// All but the names.
     pub summary: Summary,
-    listing: SealedListing,
+    pub(crate) listing: SealedListing,
     /// How many names the manifest says that there are.
-    names: u64,
-    keyring: Arc<Keyring>,
+    pub(crate) names: u64,
+    pub(crate) keyring: Arc<Keyring>,
     /// Whether that is older than the roster, and so may lack a collection.
     has_old_keys: bool,
 }
@@ -38,8 +38,16 @@ impl Admin<'_> {
             }
             head => head?,
         };
+        self.spooled_catalog_at(earlier, newest.id).await
+    }
+
+    pub(crate) async fn spooled_catalog_at(
+        self,
+        earlier: Option<SpooledCatalog>,
+        newest: SnapshotId,
+    ) -> Result<SpooledCatalog, Error> {
         let keyring = self.0.keyring();
-        let catalog = self.0.ask(|network| earlier.unwrap_or_default().advance(network, newest.id)).await???;
+        let catalog = self.0.ask(|network| earlier.unwrap_or_default().advance(network, newest)).await???;
         let has_old_keys = keyring.edition() < self.0.members().roster.keys.edition;
         Ok(SpooledCatalog { keyring, has_old_keys, ..catalog })
     }

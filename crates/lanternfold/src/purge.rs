@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
-use lanternfold_client::{Catalog, Client, Error, Logged, Name};
+use lanternfold_client::{Client, Error, GenerationId, Logged, Name, SiftedCatalog};
 use lanternfold_intake::indexer::Goal;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::Item;
+use lanternfold_protocol::keyring::CollectionId;
 use lanternfold_protocol::messages::{Erased, Remnant};
 use lanternfold_protocol::timing::RETENTION;
 use lanternfold_protocol::trust::Role;
@@ -112,7 +113,7 @@ pub async fn repeat_those_lost(session: &Session, client: &Client, role: Role) -
     }
     if !names.is_empty() {
         report_on_remnants(client, &names, erase(session, client, None, snapshot).await?).await?;
-        let mut catalog = client.admin().catalog(None).await?;
+        let mut catalog = client.admin().sifted_catalog().await?;
         let copies = Sought::new(client, names, []).find(&mut catalog).await.context(COPIES_UNKNOWN)?;
         report_on_copies(client, &copies, &BTreeSet::new())?;
     }
@@ -123,10 +124,11 @@ pub async fn repeat_those_lost(session: &Session, client: &Client, role: Role) -
 }
 
 /// Sees to all that follows the purges up to snapshot `purged`. Returns what the servers cannot erase.
-async fn erase(session: &Session, client: &Client, catalog: Option<Catalog>, purged: u64) -> Result<Remnants> {
+async fn erase(session: &Session, client: &Client, catalog: Option<SiftedCatalog>, purged: u64) -> Result<Remnants> {
     // An indexer may be building from a catalog that had the document.
     let overtaken = client.admin().overtake_indexers().await.context(WORDS_ARE_LEFT)?;
-    let catalog = client.admin().catalog(catalog).await?;
+    let mut catalog = if let Some(catalog) = catalog { catalog } else { client.admin().sifted_catalog().await? };
+    client.admin().refresh(&mut catalog).await?;
     if catalog.text_index().exists() {
         crate::index::bring_to(Goal::Exact, Some(overtaken), session).await.context(WORDS_ARE_LEFT)?;
         eprintln!("Its words are out of the index of the text.");
@@ -137,10 +139,11 @@ async fn erase(session: &Session, client: &Client, catalog: Option<Catalog>, pur
 }
 
 /// Returns a snapshot that needs nothing of what was purged at snapshot `purged`.
-async fn until_erased(client: &Client, mut catalog: Catalog, purged: u64) -> Result<u64> {
+async fn until_erased(client: &Client, mut catalog: SiftedCatalog, purged: u64) -> Result<u64> {
+    catalog.sift(Some(CollectionId::EVERYBODY), |_, name, _| GenerationId::of_block(name).is_some())?;
     let (mut fewest, mut since) = (usize::MAX, Instant::now());
     loop {
-        catalog = client.admin().catalog(Some(catalog)).await?;
+        client.admin().refresh(&mut catalog).await?;
         let index = catalog.text_index();
         let left = Remains {
             volumes: catalog.archive().volumes().filter(|volume| volume.holds_purged).count(),
@@ -149,7 +152,7 @@ async fn until_erased(client: &Client, mut catalog: Catalog, purged: u64) -> Res
         };
         let count = left.volumes + left.blocks + usize::from(left.has_history);
         // Checkpoints rest between one and the next, for a time that grows with the library.
-        let patience = ERASING_PATIENCE * (1 + catalog.listing().most_documents() as u32 / 100_000);
+        let patience = ERASING_PATIENCE * (1 + catalog.all_names() as u32 / 100_000);
         if count == 0 {
             return Ok(catalog.snapshot());
         } else if count < fewest {

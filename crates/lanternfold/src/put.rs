@@ -167,7 +167,7 @@ impl Put {
     fn ledger(session: &Session, client: &Client) -> Result<Option<(Ledger, Arc<Listing>)>> {
         let refreshed = online(with_catalog_bar(client, client.refresh_listing_unless_large()))?;
         match refreshed.map(|snapshot| snapshot.and_then(|_| client.listing())) {
-            Ok(Some(listing)) => Ok(Some((Ledger::open(session, client, &listing)?, listing))),
+            Ok(Some(listing)) => Ok(Some((Ledger::open(session, client, &listing, None)?, listing))),
             // The writes would wait out the same outage again.
             Err(error @ Error::Refused(Cause::Unavailable(_))) => Err(error.into()),
             _ => Ok(None),

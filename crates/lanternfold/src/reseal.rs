@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use lanternfold_client::Client;
+use lanternfold_client::{Client, SiftedCatalog};
 use lanternfold_intake::indexer::{Error, Goal};
 use lanternfold_node::stop_signal;
 use lanternfold_operations::tenant::{Exposed, Tenant};
@@ -16,7 +16,7 @@ use crate::words_kept::Scratch;
 pub fn run(session: &Session) -> Result<()> {
     let client = session.reader(false)?;
     online(async {
-        reseal_documents(&client).await?;
+        reseal_documents(&client, None).await?;
         let why = "the index of the text is still under earlier keys; run this again when that is mended";
         reseal_index(session, &client, Goal::Resealed, None).await.context(why)
     })?
@@ -39,10 +39,11 @@ pub fn after_leavers(tenant: Tenant, dir: &Path) -> Result<()> {
     let client = session.reader(true)?;
     let reseal = async {
         if resealed_by.is_none() {
-            let catalog = client.admin().catalog(None).await?;
+            let catalog = &mut client.admin().sifted_catalog().await?;
             for collection in exposed.keys().map(|title| client.collection(title)) {
-                if catalog.listing_of(collection.scope()).iter().next().is_some() {
-                    reseal_documents(&collection).await?;
+                client.admin().refresh(catalog).await?;
+                if has_documents(catalog, &collection)? {
+                    reseal_documents(&collection, Some(catalog)).await?;
                 }
             }
         }
@@ -78,13 +79,22 @@ pub fn what_is_left(exposed: &Exposed) -> String {
     format!("a leaver's keys open earlier documents of {titles} until `lanternfold tenant publish` has closed them")
 }
 
-async fn reseal_documents(collection: &Client) -> Result<()> {
+fn has_documents(catalog: &SiftedCatalog, collection: &Client) -> Result<bool> {
+    let first =
+        catalog.pages(collection.scope()).find(|page| !page.as_ref().is_ok_and(|it| it.iter().next().is_none()));
+    Ok(first.transpose()?.is_some())
+}
+
+async fn reseal_documents(collection: &Client, catalog: Option<&mut SiftedCatalog>) -> Result<()> {
     let progress = bar("Sealing afresh", "{human_pos} of {human_len}", 0);
     let show = |done, total| {
         progress.set_length(total as u64);
         progress.set_position(done as u64);
     };
-    collection.admin().reseal(show).await?;
+    match catalog {
+        Some(catalog) => collection.admin().reseal_by(catalog, show).await?,
+        None => collection.admin().reseal(show).await?,
+    }
     progress.finish_and_clear();
     eprintln!("{} documents are sealed under the newest keys.", progress.position());
     Ok(())

@@ -154,7 +154,8 @@ async fn restore_one(client: &Client, session: &Session, name: Name, before: Opt
         anyhow::Ok(!archive.versions().any(|kept| Some(kept.entry) == before && kept.tag != tag))
     };
     let needs_log = before.is_none() || name.of_pdf().is_some() || !is_own().await?;
-    let log = if needs_log { Some(client.admin().log().await?.0) } else { None };
+    let about_it = client.admin().log_about(Some(name.clone()), |one| Some(one.number) == before);
+    let log = if needs_log { Some(about_it.await?) } else { None };
     let undo = match (before, &log) {
         (None, Some(log)) => log.undo_last(&name),
         _ => Undo::Restore(before),
@@ -165,7 +166,7 @@ async fn restore_one(client: &Client, session: &Session, name: Name, before: Opt
                 // What `give-up` has kept comes back as a document of its own, so it need only displace no other text.
                 let is_alone = log.entries.iter().any(|one| one.number == entry && one.is_given_up);
                 let why = "that is the text of a PDF that has been replaced or deleted since; restore that PDF first";
-                let fits = is_alone && client.admin().catalog(None).await?.get(&name).is_none();
+                let fits = is_alone && is_free(client, &name).await?;
                 ensure!(fits, Failure(Code::BadInput, why.into()));
             }
             if let Some((log, one)) = log.as_ref().and_then(|log| Some((log, log.entry(entry)?)))
@@ -221,6 +222,12 @@ async fn restore_one(client: &Client, session: &Session, name: Name, before: Opt
     reseal(client, [name]).await
 }
 
+async fn is_free(client: &Client, name: &Name) -> Result<bool> {
+    let mut catalog = client.admin().sifted_catalog().await?;
+    catalog.sift_names([name.clone()])?;
+    Ok(catalog.get(name).is_none())
+}
+
 async fn reseal(client: &Client, restored: impl IntoIterator<Item = Name>) -> Result<()> {
     let why = "a long document is restored, but removed members may have its key; run `lanternfold reseal` for its collection";
     client.admin().reseal_restored(restored).await.context(why)
@@ -228,9 +235,16 @@ async fn reseal(client: &Client, restored: impl IntoIterator<Item = Name>) -> Re
 
 /// Works in rounds, each from the log as it then is. A restore is refused if its name has been written since.
 async fn undo_writer(client: &Client, session: &Session, who: &str, since: Since, is_dry_run: bool) -> Result<()> {
-    let (mut log, _) = client.admin().log().await?;
-    log.gap.into_iter().for_each(|gap| eprintln!("{} What they did is not undone.", in_words(gap)));
     let theirs = |person: &Person| is_called(person, who);
+    let read_log = || {
+        let mut since = Some(since);
+        client.admin().log_about(None, move |one| {
+            since.take_if(|since| theirs(&one.write.by) && !since.is_after(one));
+            since.is_none() && theirs(&one.write.by)
+        })
+    };
+    let mut log = read_log().await?;
+    log.gap.into_iter().for_each(|gap| eprintln!("{} What they did is not undone.", in_words(gap)));
     let (is_in_scope, keyring) = (in_scope(client, session)?, client.keyring());
     let mut unwanted: Vec<_> = log.by(theirs, since).filter(|one| is_in_scope(one)).cloned().collect();
     let Some(last) = unwanted.last().map(|last| last.number) else {
@@ -283,7 +297,7 @@ async fn undo_writer(client: &Client, session: &Session, who: &str, since: Since
             fruitless = 0;
         }
         drop(outcomes);
-        log = client.admin().log().await?.0;
+        log = read_log().await?;
     }
     drop(progress);
 

@@ -56,11 +56,13 @@ impl IndexWrite {
             }
             Self::Switch(new) => {
                 // Each switch lists millions of blocks, of which this commit has changed hardly any.
-                let is_whole = |&generation @ Generation { id, blocks }| {
-                    match plan.names.range(id.block(0)..id.block(blocks)).next() {
-                        None => plan.catalog().has_all_of(generation),
-                        Some(_) => (0..blocks).all(|number| plan.has(&id.block(number))),
-                    }
+                let is_whole = |&generation @ Generation { id, blocks }| match plan
+                    .names
+                    .range(id.block(0)..id.block(blocks))
+                    .next()
+                {
+                    None => plan.catalog().has_all_of(generation),
+                    Some(_) => (0..blocks).all(|number| plan.has(&id.block(number))),
                 };
                 let is_usable = |generation: &Generation| !plan.text_index().has_overtaken(generation.id);
                 if new.switched != plan.text_index().switched

@@ -52,7 +52,8 @@ impl Server {
         let ((checkpoint, anew), share) = (checkpoint.map(PublicCatalog::into_parts).unzip(), self.share);
         let mut before = self.inventory.lock().newest_directory();
         let held = || Some((before.as_ref()?.0.clone(), self.inventory.lock().index.clone()));
-        let (mut plain, index) = anew.map(|(plain, index)| (plain, Arc::new(index))).or_else(held).ok_or(Refusal::Behind)?;
+        let (mut plain, index) =
+            anew.map(|(plain, index)| (plain, Arc::new(index))).or_else(held).ok_or(Refusal::Behind)?;
         let (outsets, newest) = (self.outsets.clone(), manifests.last().map_or(0, |newest| newest.number));
         let derive = move || {
             let (mut index, mut coded) = (Arc::unwrap_or_clone(index), Vec::new());

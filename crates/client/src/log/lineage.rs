@@ -65,6 +65,12 @@ impl Links {
         self.0.keys().filter(|name| is_asked(name)).cloned().collect()
     }
 
+    /// The names whose entries it takes to restore these: all that moves join them to, and the PDFs and texts of those.
+    pub fn bearing_on(&self, names: Vec<Name>) -> BTreeSet<Name> {
+        let joined = self.lineage(names).names.into_keys();
+        joined.flat_map(|name| [name.of_pdf(), name.of_text(), Some(name)]).flatten().collect()
+    }
+
     /// For these names, and all that any chain of moves joins them to. It must then be given every entry.
     pub fn lineage(&self, mut names: Vec<Name>) -> Lineage {
         let mut lineage = Lineage::default();

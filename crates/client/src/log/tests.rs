@@ -48,13 +48,7 @@ pub(crate) fn log_of(words: &str) -> Log {
             other_name: None,
         }
     };
-    Log {
-        entries: (1..).zip(words.split(' ')).map(logged).collect(),
-        gap: None,
-        ends: Vec::new(),
-        ends_as_read: Vec::new(),
-        read_at: 0,
-    }
+    Log { entries: (1..).zip(words.split(' ')).map(logged).collect(), ..Log::default() }
 }
 
 #[test]
@@ -197,6 +191,7 @@ fn log_with_a_gap(words: &str) -> Log {
     let mut log = log_of(words);
     let lost = Vec::from_iter(log.entries.extract_if(.., |one| one.write.by.holder == "x").map(|one| one.number));
     log.gap = Some(Gap { lost: lost.len() as u64, intact: lost[0] - 1, resumed: lost[lost.len() - 1] });
+    log.last_lost = lost[lost.len() - 1];
     log
 }
 
@@ -305,4 +300,50 @@ fn removing_a_forged_text_does_not_hide_the_deletion_of_the_true_one() {
         let undone = log.undo_all(log.by(|person| person.holder == "t", Since::Entry(1)));
         assert_eq!(undone[&Name::new("a.txt").unwrap()], expected, "{words}");
     }
+}
+
+#[test]
+fn the_entries_that_bear_on_some_names_say_all_that_the_whole_log_says_of_them() {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    let mut left_out = 0;
+    for seed in 0..300 {
+        let (rng, mut whole) = (&mut StdRng::seed_from_u64(seed), Log::default());
+        let name = |rng: &mut StdRng| {
+            Name::new(&format!("{}{}", rng.random_range(0..8), ".txt".repeat(rng.random_range(0..3)))).unwrap()
+        };
+        while whole.entries.len() < 80 {
+            let word = ["+", "=", "=?", "=*", "-", "-*", "~", "%", "<", "<3", "<20", "!"][rng.random_range(0..12)];
+            let mut one = log_of(&format!("{}{word}", if rng.random_bool(0.1) { "t" } else { "w" })).entries.remove(0);
+            (one.number, one.write.name) = (whole.entries.len() as u64 + 1, name(rng));
+            if rng.random_bool(0.1) {
+                let mut away = Logged { number: one.number + 1, is_kept: false, is_text: false, ..one.clone() };
+                (away.write.name, away.write.action, away.write.existed) = (name(rng), Action::MovedAway, true);
+                (one.other_name, away.other_name) = (Some(away.write.name.clone()), Some(one.write.name.clone()));
+                one.write.action = Action::MovedHere;
+                whole.entries.extend([one, away]);
+            } else {
+                whole.entries.push(one);
+            }
+        }
+        let about = |names: Vec<Name>| {
+            let mut links = Links::default();
+            whole.entries.iter().for_each(|one| links.note(one));
+            let names = links.bearing_on(names);
+            let entries = whole.entries.iter().filter(|one| names.contains(&one.write.name)).cloned().collect();
+            Log { entries, ..Log::default() }
+        };
+        let asked = name(rng);
+        let (part, entries) = (about(vec![asked.clone()]), whole.lineage(&asked).entries_of(&asked));
+        assert_eq!(part.undo_last(&asked), whole.undo_last(&asked));
+        assert_eq!(part.lineage(&asked).entries_of(&asked), entries);
+        assert!(entries.iter().all(|&entry| part.is_stray_text(entry) == whole.is_stray_text(entry)));
+        left_out += whole.entries.len() - part.entries.len();
+
+        let thefts = || whole.by(|by| by.holder == "t", Since::Entry(0));
+        let part = about(thefts().map(|one| one.write.name.clone()).collect());
+        assert_eq!(part.undo_all(thefts()), whole.undo_all(thefts()));
+    }
+    assert!(left_out > 300 * 40);
 }

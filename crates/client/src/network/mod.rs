@@ -36,6 +36,7 @@ mod roster_fetch;
 mod route;
 mod search_sets;
 mod seats;
+mod seeking;
 mod sending;
 mod sightings;
 mod spooling;
@@ -50,5 +51,6 @@ mod writer;
 
 pub use half::NetworkHalf;
 pub use marks::Marks;
+pub use seeking::Place;
 pub use status::{LibraryStatus, NodeStatus};
 pub use uploads::Chunks;

@@ -6,10 +6,11 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::pin::pin;
+use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use futures::StreamExt;
-use lanternfold_client::{Catalog, Client, Error, Listed, Logged, Name, Outage, Stay};
+use lanternfold_client::{Catalog, Client, Error, GenerationId, Listed, Logged, Name, Outage, SiftedCatalog, Stay};
 use lanternfold_protocol::catalog::{Action, Change, NameTag, Opened, Shelf, Version};
 use lanternfold_protocol::keyring::{Keyring, Trace};
 use lanternfold_protocol::trust::Digest;
@@ -62,8 +63,12 @@ fn search_mark(keyring: &Keyring, name: &Name, length: u32, content: Option<Dige
     keyring.mark_of(Trace::of(name.collection(), Digest::of(&encode(&("purged as", name, length, content)))))
 }
 
-/// Those of a document and its versions, newest first, and why any could not be read.
-pub async fn contents_of(client: &Client, catalog: &mut Catalog, stays: &[Stay]) -> (Vec<Content>, Option<Error>) {
+/// Those of a document and its versions, newest first, and why any could not be read. The `catalog` must have their names.
+pub async fn contents_of(
+    client: &Client,
+    catalog: &mut SiftedCatalog,
+    stays: &[Stay],
+) -> (Vec<Content>, Option<Error>) {
     let documents = stays.iter().filter(|stay| stay.is_standing).map(|stay| stay.name.clone()).collect();
     let (versions, mut read) = (stays.iter().flat_map(|stay| &stay.versions).copied().collect(), Vec::new());
     let outcome = Unread { documents, versions }.read(client, catalog, |one| read.push(one)).await;
@@ -78,21 +83,26 @@ impl<'a> Sought<'a> {
     }
 
     /// In the order of their names. It brings the `catalog` up to date.
-    pub async fn find(&self, catalog: &mut Catalog) -> Result<Vec<Copy>> {
-        let (client, keyring) = (self.client, self.client.keyring());
-        *catalog = client.admin().catalog(Some(catalog.clone())).await?;
+    pub async fn find(&self, catalog: &mut SiftedCatalog) -> Result<Vec<Copy>> {
+        let client = self.client;
+        client.admin().refresh(catalog).await?;
+        let (keyring, names) = (client.keyring(), self.names.clone());
         let marks = BTreeSet::from_iter(catalog.archive().purge_marks());
-        let is_marked = |length, content| {
-            self.names.iter().any(|name| marks.contains(&search_mark(&keyring, name, length, content)))
-        };
-        let mut lengths = HashMap::<u32, bool>::from_iter(self.known.iter().map(|&(length, _)| (length, true)));
-        let mut is_sought = |length| *lengths.entry(length).or_insert_with(|| is_marked(length, None));
+        let is_marked = Arc::new(move |length, content| {
+            names.iter().any(|name| marks.contains(&search_mark(&keyring, name, length, content)))
+        });
+        let lengths = Mutex::new(HashMap::<u32, bool>::from_iter(self.known.iter().map(|&(length, _)| (length, true))));
+        let has_a_mark = is_marked.clone();
+        let is_sought = Arc::new(move |length| {
+            *lengths.lock().expect("nothing panics here").entry(length).or_insert_with(|| has_a_mark(length, None))
+        });
+        let keeps = is_sought.clone();
+        catalog.sift(None, move |_, name, entry| GenerationId::of_block(name).is_none() && keeps(entry.length))?;
 
-        let listed = catalog.listings().flat_map(|(_, listing)| listing.iter());
-        let documents = listed.filter(|it| is_sought(it.bytes)).map(|it| it.to_name()).collect();
+        let documents = catalog.listings().flat_map(|(_, listing)| listing.iter()).map(|it| it.to_name()).collect();
         let mut versions = BTreeSet::from_iter(catalog.archive().versions().map(|kept| kept.entry));
         if !versions.is_empty() {
-            rule_out(client, &mut versions, is_sought).await;
+            rule_out(client, catalog, &mut versions, &*is_sought).await;
         }
         let mut copies = Vec::new();
         let note = |one: Copy| {
@@ -106,8 +116,9 @@ impl<'a> Sought<'a> {
 }
 
 /// Takes out the `versions` that the log shows to have other lengths, which spares reading the whole archive.
-async fn rule_out(client: &Client, versions: &mut BTreeSet<u64>, mut is_sought: impl FnMut(u32) -> bool) {
-    // The names whose documents are known to have such a length.
+async fn rule_out(client: &Client, catalog: &Catalog, versions: &mut BTreeSet<u64>, is_sought: impl Fn(u32) -> bool) {
+    let (keyring, tags) = (client.keyring(), BTreeSet::from_iter(catalog.archive().versions().map(|kept| kept.tag)));
+    // Of the names that have versions, those whose documents are known to have such a length.
     let (hasher, mut others, mut ruled_out) = (RandomState::new(), HashSet::new(), Vec::new());
     let note = |Logged { number, write, is_kept, is_text, other_name, .. }: Logged| {
         let key = hasher.hash_one(&write.name);
@@ -119,7 +130,7 @@ async fn rule_out(client: &Client, versions: &mut BTreeSet<u64>, mut is_sought: 
             Action::MovedHere => other_name.is_some_and(|from| others.contains(&hasher.hash_one(&from))),
             _ => false,
         };
-        others.extend(is_other.then_some(key));
+        others.extend((is_other && tags.contains(&NameTag::of(&keyring, &write.name, false))).then_some(key));
     };
     if client.admin().pass_over_log(note).await.is_ok_and(|(log, ..)| log.gap.is_none()) {
         ruled_out.iter().for_each(|entry| _ = versions.remove(entry));
@@ -128,7 +139,12 @@ async fn rule_out(client: &Client, versions: &mut BTreeSet<u64>, mut is_sought: 
 
 impl Unread {
     /// What has left the library meanwhile is passed over.
-    async fn read(mut self, client: &Client, catalog: &mut Catalog, mut each: impl FnMut(Copy)) -> Result<(), Error> {
+    async fn read(
+        mut self,
+        client: &Client,
+        catalog: &mut SiftedCatalog,
+        mut each: impl FnMut(Copy),
+    ) -> Result<(), Error> {
         let mut fruitless = 0;
         loop {
             let before = self.documents.len() + self.versions.len();
@@ -140,7 +156,7 @@ impl Unread {
             if fruitless == FRUITLESS_ROUNDS {
                 return Err(failure);
             }
-            *catalog = client.admin().catalog(Some(catalog.clone())).await?;
+            client.admin().refresh(catalog).await?;
         }
     }
 
@@ -160,10 +176,8 @@ impl Unread {
             }
         };
         // Its row has its stub, which tells as much as its bytes.
-        let live = catalog.wide().iter().filter(|(_, row)| row.kept_by.is_none() && !long.is_empty());
-        let lodgers = HashMap::<_, _>::from_iter(live.flat_map(|(_, row)| &row.lodgers).map(|it| (it.key, it)));
         for listed in long {
-            let lodger = lodgers.get(&keyring.tag(&listed.to_name()).short());
+            let lodger = catalog.wide().standing(keyring.tag(&listed.to_name()));
             note(listed, lodger.and_then(|it| content(client, &listed.to_name(), &it.seat())));
         }
         let (mut read, mut failure) = (pin!(client.admin().read_openly(catalog, short.into_iter())), None);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
-use lanternfold_client::{Catalog, Cause, Client, Error, Lineage, Links, Log, Name, Receipt, Stay};
+use lanternfold_client::{Cause, Client, Error, Lineage, Links, Log, Name, Receipt, SiftedCatalog, Stay};
 use lanternfold_protocol::catalog::{NameTag, Portion};
 
 use super::WORDS_ARE_LEFT;
@@ -23,7 +23,7 @@ pub struct Striking<'a> {
     /// The version of the roster when it began.
     roster: u64,
     /// From after the last write.
-    pub catalog: Catalog,
+    pub catalog: SiftedCatalog,
     /// That of the last write.
     pub snapshot: u64,
     /// Those that were purged.
@@ -35,7 +35,7 @@ pub struct Striking<'a> {
 
 impl<'a> Striking<'a> {
     pub async fn new(client: &'a Client, orders: Orders<'a>) -> Result<Self> {
-        let (catalog, roster) = (client.admin().catalog(None).await?, client.members().roster.version);
+        let (catalog, roster) = (client.admin().sifted_catalog().await?, client.members().roster.version);
         let (names, others, contents) = Default::default();
         Ok(Self { client, orders, roster, catalog, snapshot: 0, names, others, contents })
     }
@@ -48,8 +48,9 @@ impl<'a> Striking<'a> {
                 Ok((lineage, log)) => (lineage, Ok(log)),
                 Err(error) => (Links::default().lineage(vec![asked.clone()]), Err(error)),
             };
-            self.refresh().await?;
             let mut stays = lineage.stays(asked);
+            self.catalog.sift_names(stays.iter().map(|stay| stay.name.clone()))?;
+            self.refresh().await?;
             // The library may have begun with it, or the log may have lost its entries.
             if let [own] = &mut stays[..]
                 && !own.is_shared
@@ -168,8 +169,7 @@ impl<'a> Striking<'a> {
     }
 
     async fn refresh(&mut self) -> Result<()> {
-        self.catalog = self.client.admin().catalog(Some(self.catalog.clone())).await?;
-        Ok(())
+        Ok(self.client.admin().refresh(&mut self.catalog).await?)
     }
 }
 

@@ -88,15 +88,19 @@ impl Content {
 }
 
 impl Ledger {
-    pub fn open(session: &Session, client: &Client, listing: &Listing) -> Result<Self> {
-        let (journal, notes) = Journal::open(path_of("stored", session, client)?)?;
+    /// A ledger forgets what its listings lack. So if they have `only` one prefix, that has its own, which begins as the common one.
+    pub fn open(session: &Session, client: &Client, listing: &Listing, only: Option<&str>) -> Result<Self> {
+        let common = path_of("stored", session, client)?;
+        let own = only.map(|prefix| path_of(&format!("stored-{}", key_of(prefix)), session, client)).transpose()?;
+        let (journal, notes) = Journal::open(own.unwrap_or_else(|| common.clone()))?;
+        let is_new = notes.is_none();
+        let notes = if is_new && only.is_some() { Journal::open(common)?.1 } else { notes };
         let endorsed = client.members().roster.endorsement.map_or(0, |it| it.since);
         let mut ledger =
             Self { journal, by_serial: HashMap::new(), receipts: HashMap::new(), endorsed, has_news: false };
         let earlier = |(serial, (hash, stamp))| {
             Note::Known(serial, Known { content: Content::NameAndBytes(hash), stamp, awaits_text: false })
         };
-        let is_new = notes.is_none();
         for note in if let Some(notes) = notes {
             notes
         } else {

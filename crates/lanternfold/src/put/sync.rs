@@ -2,6 +2,7 @@
 
 mod corrections;
 mod drives;
+mod lister;
 mod moves;
 mod storing;
 
@@ -21,13 +22,14 @@ use unicode_normalization::UnicodeNormalization;
 
 pub(super) use self::corrections::FolderPut;
 use self::corrections::LastSync;
+use self::lister::Lister;
 use self::storing::Storing;
 use super::exclusions::{Pattern, is_excluded};
 use super::file::Look;
 use super::folder::{Walk, own_name};
 use super::ledger::{Ledger, key_of};
 use super::remarks::Remarks;
-use super::sending::{listing, write_each};
+use super::sending::write_each;
 use super::{Put, Upload, complain};
 use crate::browse::print;
 use crate::exit::{self, Code, Failure};
@@ -162,11 +164,11 @@ impl Sync {
         let put = Put { paths: vec![self.folder.clone()], prefix, excluded, ..Put::default() };
 
         // Before the folder is read, so that what others write meanwhile does not seem to have left it.
-        let before = listing(&client)?;
+        let (lister, before) = Lister::new(&client, &put.prefix)?;
         let mut remarks = Remarks::default();
         let (mut uploads, failures) = put.list(session, None, &mut remarks);
         let (read_at, is_deleting) = (Instant::now(), self.delete || self.delete_most);
-        let mut ledger = Ledger::open(session, &client, &before)?;
+        let mut ledger = Ledger::open(session, &client, &before, lister.only)?;
         let present = Present::new(&put, &uploads, &remarks, &ledger);
         let (kept, mut absent): (Vec<_>, Vec<_>) =
             before.starting_with(&put.prefix).filter(|it| !it.is_text).partition(|it| present.keeps(it));
@@ -178,8 +180,10 @@ impl Sync {
         let mut drives = drives::mounted(&self.folder, &uploads);
         let unchanged = ledger.sift(&client, &mut uploads, &before)?;
         let moves = moves::find(&client, &ledger, &before, &absent, is_deleting, &mut uploads)?;
-        self.check_share(&put.prefix, &gone, &moves, kept.len(), is_empty, &before)?;
-        let mut last = LastSync::open(session, &client, &put, &before, self.dry_run)?;
+        self.check_share(&put.prefix, &gone, &moves, kept.len(), is_empty, |count| {
+            lister.has_at_least(count, &before)
+        })?;
+        let mut last = LastSync::open(session, &client, &put, &before, lister.only.is_some(), self.dry_run)?;
         for listed in unchanged.iter().filter_map(|name| before.get(name.as_str())) {
             last.note_bytes(listed.name, listed.serial)?;
         }
@@ -208,8 +212,14 @@ impl Sync {
 
         let mut changes = Changes { unchanged: unchanged.len(), failures, ..Changes::default() };
         let may_overwrite = self.overwrite;
-        let mut storing =
-            Storing { client: &client, ledger: &mut ledger, last: &mut last, changes: &mut changes, may_overwrite };
+        let mut storing = Storing {
+            client: &client,
+            lister,
+            ledger: &mut ledger,
+            last: &mut last,
+            changes: &mut changes,
+            may_overwrite,
+        };
         let after = if self.dry_run {
             remarks.print();
             storing.pretend(uploads, &before);
@@ -265,7 +275,8 @@ impl Sync {
             changes.deleted.extend(gone.iter().map(Listed::to_name));
         } else {
             for some in gone.chunks(WRITES_A_LISTING) {
-                for listed in delete(session, &client, some, &lookout, &mut codes)? {
+                let now = lister.after(&after)?;
+                for listed in delete(session, &client, &now, some, &lookout, &mut codes)? {
                     last.note_removed(&listed)?;
                     changes.deleted.push(listed.to_name());
                 }
@@ -373,13 +384,12 @@ impl Sync {
         moves: &HashMap<&str, Name>,
         kept: usize,
         is_empty: bool,
-        listing: &Listing,
+        has_at_least: impl FnOnce(usize) -> Result<bool>,
     ) -> Result<()> {
         // A file that has moved shows that this is the right one.
         let lost = gone.iter().filter(|it| !moves.contains_key(it.name)).count();
         let (all, kept) = (kept + gone.len(), kept + gone.len() - lost);
-        let is_most_of_all = listing.iter().filter(|it| !it.is_text).take(2 * lost).count() < 2 * lost;
-        let is_most = is_most_of_all || lost > kept.max(FEW) || is_empty && lost > 0;
+        let is_most = lost > kept.max(FEW) || is_empty && lost > 0 || !self.delete_most && !has_at_least(2 * lost)?;
         // `Acme Inc.` may have been meant as a folder, and also begins `Acme Inc. v. Doe/`.
         let is_open_ended = !prefix.is_empty() && !prefix.ends_with(['/', '-', '_', ':']);
         let doubt = if let Some(first) = gone.first().filter(|_| is_open_ended) {
@@ -425,12 +435,12 @@ impl Sync {
 fn delete<'a>(
     session: &Session,
     client: &Client,
+    now: &Listing,
     gone: &[Listed<'a>],
     lookout: &Lookout,
     codes: &mut Vec<Code>,
 ) -> Result<Vec<Listed<'a>>> {
-    let (now, mut deleted) = (listing(client)?, Vec::new());
-    let client = client.having_seen(now.snapshot());
+    let (client, mut deleted) = (client.having_seen(now.snapshot()), Vec::new());
     let untouched = gone.iter().filter(|&old| now.get(old.name).as_ref() == Some(old) && !lookout.is_back(old.name));
     let delete = async |listed: &Listed| client.delete(listed.to_name()).await;
     write_each(session, &client, untouched, delete, |listed, outcome| {

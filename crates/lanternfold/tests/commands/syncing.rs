@@ -345,3 +345,40 @@ fn no_file_is_called_unchanged_while_too_few_servers_hold_it() {
     user.nodes().iter().filter(|node| node.role == "server").take(7).for_each(|node| node.kill());
     user.run(&["put", "in"]).fails(4, &["refused"]);
 }
+
+#[test]
+fn in_a_large_library_each_prefix_is_kept_in_step_without_the_list_of_names() {
+    let mut user = User::new();
+    let shape = ["--servers", "10", "--documents", "30", "--sizes", "tiny", "--large-from", "1"];
+    user.up(&[&shape[..], &["--port", &crate::free_ports()]].concat());
+    let sync = |prefix, more: &[&str]| user.sync(&[&["--prefix", prefix, "--delete"], more].concat());
+    let purge =
+        |name| user.run(&["purge", name, "--leave-copies", "--profile", &user.library("admin.toml")]).succeeds();
+    ["a", "b", "c", "d"].iter().for_each(|name| user.write(&format!("in/{name}"), format!("Of {name}.")));
+    assert_eq!([sync("one", &[]), sync("two", &[])], [[4, 0, 0, 0]; 2]);
+    // A checkpoint follows, so the names now come from its runs.
+    purge("doc-000001");
+    let log = user.logged();
+    assert_eq!([sync("one", &["--dry-run"]), sync("one", &[]), sync("two", &[])], [[0, 0, 0, 4]; 3]);
+    assert_eq!(user.logged(), log);
+
+    user.write("in/a", "Anew.");
+    fs::rename(user.path("in/b"), user.path("in/moved")).unwrap();
+    user.retitle("two/a", "Corrected");
+    assert_eq!(sync("one", &[]), [1, 1, 1, 2]);
+    let conflict = user.run(&["sync", "in", "--prefix", "two", "--delete"]).0;
+    assert!(conflict.status.code() == Some(4) && String::from_utf8_lossy(&conflict.stderr).contains("\"two/a\""));
+
+    // Most of a small prefix may go, since that is not most of the library.
+    ["c", "d", "moved"].iter().for_each(|name| fs::remove_file(user.path(&format!("in/{name}"))).unwrap());
+    assert_eq!(sync("one", &[]), [0, 0, 3, 1]);
+    user.run(&["mv", "one/", "three/"]).succeeds();
+    let names = user.run(&["ls"]).lines();
+    assert_eq!(names[29..], ["three/a", "two/a", "two/c", "two/d", "two/moved"]);
+
+    let state = user.path(".local/share/lanternfold/state");
+    let folders = std::iter::once(state.clone()).chain(fs::read_dir(state).unwrap().map(|it| it.unwrap().path()));
+    let parts = Vec::from_iter(folders.flat_map(|it| ["index", "listing"].map(|part| (part, it.join(part)))));
+    let kept = parts.iter().filter(|(_, folder)| folder.join("checkpoint").exists()).map(|(part, _)| *part);
+    assert_eq!(Vec::from_iter(kept), ["index"]);
+}

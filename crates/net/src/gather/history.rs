@@ -135,6 +135,24 @@ pub async fn fetch_log(source: &dyn Source, target: SnapshotId) -> Result<(Check
     Ok((checkpoint, log))
 }
 
+/// The manifests that lead from `have` to `target`, oldest first, unless a checkpoint lies between, or they lead from another.
+pub async fn fetch_log_since(
+    source: &dyn Source,
+    have: SnapshotId,
+    target: SnapshotId,
+) -> Result<Option<Vec<Arc<Manifest>>>, Refusal> {
+    if have.number >= target.number {
+        return Ok((have == target).then(Vec::new));
+    }
+    let mut log = source.manifests(GetManifests { newest: target, above: have.number }).await?;
+    if have.number < log[0].checkpoint.number {
+        return Ok(None);
+    }
+    extend(source, &mut log, have.number).await?;
+    log.reverse();
+    Ok((log[0].parent_id() == have).then_some(log))
+}
+
 /// The plain bytes of some sections of a checkpoint, whose contents the caller may have already.
 pub async fn fetch_sections(
     source: &dyn Source,

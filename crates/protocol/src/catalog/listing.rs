@@ -8,7 +8,7 @@ use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::table::Row;
-use crate::catalog::{Details, Name, Part, SealedListing, SnapshotId, Table};
+use crate::catalog::{Details, Entry, Manifest, Name, Part, SealedListing, SnapshotId, Table};
 use crate::keyring::{CollectionId, Keyring, Unopened};
 use crate::trust::encoding::{Malformed, decode, encode};
 
@@ -48,6 +48,9 @@ pub struct Listed<'a> {
     pub serial: u64,
 }
 
+/// Picks rows by their collections, names and entries. It is offered those of blocks too.
+pub type Sieve<'a> = dyn Fn(CollectionId, &str, Entry) -> bool + Send + Sync + 'a;
+
 /// A page of an [update](Listing::update_from).
 #[derive(Serialize, Deserialize)]
 enum Posted {
@@ -76,12 +79,50 @@ impl Listing {
         keyring: &Keyring,
         collection: CollectionId,
     ) -> Result<Self, Unopened> {
+        self.follow_by(sealed, keyring, collection, Self::take_in)
+    }
+
+    /// The same for one that has only the rows which `keeps` picks.
+    pub fn follow_some(
+        &self,
+        sealed: &SealedListing,
+        keyring: &Keyring,
+        collection: CollectionId,
+        keeps: &Sieve,
+    ) -> Result<Self, Unopened> {
+        self.follow_by(sealed, keyring, collection, |listing, table| listing.take_in_some(table, keeps))
+    }
+
+    fn follow_by(
+        &self,
+        sealed: &SealedListing,
+        keyring: &Keyring,
+        collection: CollectionId,
+        take_in: impl Fn(&mut Self, &Table),
+    ) -> Result<Self, Unopened> {
         let reached = sealed.runs.iter().rposition(|run| run.id == self.id).filter(|_| self.id.number > 0);
         let mut listing = reached.map(|_| self.clone()).unwrap_or_default();
         for run in &sealed.runs[reached.map_or(0, |at| at + 1)..] {
-            run.tables(keyring, collection).try_for_each(|table| table.map(|table| listing.take_in(&table)))?;
+            run.tables(keyring, collection).try_for_each(|table| table.map(|table| take_in(&mut listing, &table)))?;
         }
         Ok(Self { id: sealed.id(), ..listing })
+    }
+
+    /// Moves one that has only the names [under a prefix](super::Seeker::under) on by these manifests, which must follow it.
+    pub fn follow_under(
+        mut self,
+        log: &[Arc<Manifest>],
+        keyring: &Keyring,
+        collection: CollectionId,
+        prefix: &str,
+    ) -> Result<Self, Unopened> {
+        for run in SealedListing::default().then(log.iter().map(Arc::as_ref)).runs {
+            for table in run.tables(keyring, collection) {
+                self.take_in_some(&table?, &|_, name, _| name.starts_with(prefix));
+            }
+            self.id = run.id;
+        }
+        Ok(self)
     }
 
     /// Its documents among those of another collection, for a search of both. Of two with one name its own comes
@@ -205,6 +246,19 @@ impl Listing {
         whole + before(end, last) + usize::from(self.row(last).is_some()) - before(start, first)
     }
 
+    /// Lays over its own those of these rows that `keeps` picks. Any other takes its name out.
+    pub(super) fn take_in_some(&mut self, table: &Table, keeps: &Sieve) {
+        let mut some = Table::new(table.collection, table.last_serial);
+        for row in table.rows(0..table.len()) {
+            if !row.is_deletion() && keeps(row.collection, row.name, row.entry) {
+                some.push(row);
+            } else if self.row(row.name).is_some() {
+                some.push(Row { entry: Entry { slots: 0, ..row.entry }, ..row });
+            }
+        }
+        self.take_in(&some);
+    }
+
     /// Lays these rows over its own.
     pub(super) fn take_in(&mut self, table: &Table) {
         self.last_serial = self.last_serial.max(table.last_serial);
@@ -244,4 +298,28 @@ impl Listing {
 
 fn address(page: &Arc<Table>) -> usize {
     Arc::as_ptr(page).addr()
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_scheme::Slot;
+
+    use crate::catalog::{Catalog, Entry, Generation, GenerationId};
+
+    #[test]
+    fn a_generation_is_whole_only_up_to_its_first_missing_block_wherever_the_pages_end() {
+        let ids = [1, 2, 3, 4].map(|begun| GenerationId { begun, nonce: 0 });
+        let entry = Entry { slot: Slot(0), stored: 0, length: 0, slots: 1, is_text: false };
+        for missing in [0, 1, 63, 64, 150, 299, 300] {
+            let blocks = ids[..3].iter().flat_map(|id| (0..300).map(|number| id.block(number)));
+            let blocks = blocks.filter(|name| *name != ids[1].block(missing));
+            let all = blocks.map(|name| (name, (entry, Default::default()))).collect();
+            let catalog = Catalog::founding(Default::default(), all, Vec::new());
+            for (blocks, (id, whole)) in itertools::iproduct!(0..310, ids.into_iter().zip([300, missing, 300, 0])) {
+                assert_eq!(catalog.has_all_of(Generation { id, blocks }), blocks <= whole);
+            }
+            assert_eq!(Vec::from_iter(catalog.generations()), ids[..3]);
+            assert!(catalog.blocks_of(ids[1]).eq((0..300).filter(|&number| number != missing)));
+        }
+    }
 }

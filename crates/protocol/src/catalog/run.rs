@@ -19,8 +19,8 @@ use crate::trust::encoding::Malformed;
 const PURPOSE: &str = "listing";
 /// A segment ends once its rows take this much memory. Smaller ones compress worse.
 pub(super) const SEGMENT_BYTES: usize = 4 << 20;
-const RUN_HEADER_BYTES: usize = 45;
-const SEGMENT_HEADER_BYTES: usize = 6;
+pub(super) const RUN_HEADER_BYTES: usize = 45;
+pub(super) const SEGMENT_HEADER_BYTES: usize = 6;
 /// Every length is padded to a multiple of this, or of a 64th of itself.
 const LEAST_PADDING: usize = 128;
 /// Fewer would hardly get below their padding.
@@ -169,12 +169,25 @@ fn with_header(id: SnapshotId, is_logged: bool, segments: Vec<Vec<u8>>) -> Vec<u
 
 impl Segment {
     fn open(&self, keyring: &Keyring) -> Result<Table, Unopened> {
-        let open = |sealed: &Sealed| -> Result<_, Unopened> {
-            Ok(unpadded(&keyring.open(self.collection, PURPOSE, &[], &sealed.read()?)?)?)
-        };
-        let slots = self.slots.as_ref().map(open).transpose()?;
-        Ok(Table::parse(self.collection, &open(&self.listing)?, slots.as_deref())?)
+        let slots = self.slots.as_ref().map(Sealed::read).transpose()?;
+        open_segment(keyring, self.collection, &self.listing.read()?, slots.as_deref())
     }
+}
+
+/// Its collection, and the length of the sealed bytes that follow.
+pub(super) fn read_segment_header(mut bytes: &[u8]) -> Result<(CollectionId, usize), Malformed> {
+    let collection = CollectionId(u16::from_le_bytes(take(&mut bytes, 1)?[0]));
+    Ok((collection, u32::from_le_bytes(take(&mut bytes, 1)?[0]) as usize))
+}
+
+pub(super) fn open_segment(
+    keyring: &Keyring,
+    collection: CollectionId,
+    listing: &[u8],
+    slots: Option<&[u8]>,
+) -> Result<Table, Unopened> {
+    let open = |sealed| -> Result<_, Unopened> { Ok(unpadded(&keyring.open(collection, PURPOSE, &[], sealed)?)?) };
+    Ok(Table::parse(collection, &open(listing)?, slots.map(open).transpose()?.as_deref())?)
 }
 
 fn unpadded(mut padded: &[u8]) -> Result<Vec<u8>, Malformed> {
@@ -203,10 +216,8 @@ impl Sealed {
     fn segments(mut self) -> Result<Vec<Segment>, Malformed> {
         let mut segments = Vec::new();
         while !self.1.is_empty() {
-            let header = &mut &self.take(SEGMENT_HEADER_BYTES)?.read()?[..];
-            let collection = CollectionId(u16::from_le_bytes(take(header, 1)?[0]));
-            let listing = self.take(u32::from_le_bytes(take(header, 1)?[0]) as usize)?;
-            segments.push(Segment { collection, listing, slots: None });
+            let (collection, length) = read_segment_header(&self.take(SEGMENT_HEADER_BYTES)?.read()?)?;
+            segments.push(Segment { collection, listing: self.take(length)?, slots: None });
         }
         segments.is_sorted_by_key(|segment| segment.collection).then_some(segments).ok_or(Malformed)
     }

@@ -10,7 +10,7 @@ use crate::catalog::checkpoint::digests;
 use crate::catalog::run::seal_run;
 use crate::catalog::{Blob, Manifest, Part, SealedListing, SnapshotId, Table};
 use crate::keyring::{Generation, Keyring, Unopened};
-use crate::trust::encoding::{at_most, encode};
+use crate::trust::encoding::{Malformed, at_most, encode};
 use crate::trust::{Digest, PublicKey, Statement};
 
 /// A run stays as it is while it has over this many times the rows of all that is newer.
@@ -48,6 +48,13 @@ impl Runs {
     /// The hashes of all their blobs.
     pub fn blobs(&self) -> impl Iterator<Item = Digest> {
         self.listing.iter().chain(&self.slots).copied()
+    }
+
+    /// Those of each one's listing.
+    pub(super) fn listing_by_run(&self) -> Result<Vec<&[Digest]>, Malformed> {
+        let starts = Vec::from_iter(self.starts.iter().map(|&(_, start, _)| start).chain([self.listing.len()]));
+        let runs = starts.array_windows().map(|&[start, end]| self.listing.get(start..end));
+        runs.collect::<Option<_>>().filter(|_| starts[0] == 0).ok_or(Malformed)
     }
 
     /// What the librarians of this library sign.

@@ -12,9 +12,9 @@ use crate::catalog::run::{SEGMENT_BYTES, seal_logged};
 use crate::catalog::table::Row;
 use crate::catalog::text_index::BLOCK_MARK;
 use crate::catalog::{
-    Archive, Checkpoint, Commit, Details, Directory, Entry, Generation, GenerationId, History, Index, Listed, Listing, Manifest,
-    Move, Name, NewRun, Part, PublicCatalog, Receipt, Runs, SealedCatalog, SealedListing, Sizing, SnapshotId, Stripe,
-    Summary, Table, Tally, TextIndex, WideRow, WideRows, WriteId,
+    Archive, Checkpoint, Commit, Details, Directory, Entry, Generation, GenerationId, History, Index, Listed, Listing,
+    Manifest, Move, Name, NewRun, Part, PublicCatalog, Receipt, Runs, SealedCatalog, SealedListing, Sizing, SnapshotId,
+    Stripe, Summary, Table, Tally, TextIndex, WideRow, WideRows, WriteId,
 };
 use crate::keyring::{CollectionId, Keyring, NoKey, Unopened};
 
@@ -67,6 +67,11 @@ impl Catalog {
             listing.last_serial = last_serial;
         }
         catalog
+    }
+
+    /// Gives an [excerpt](Self::excerpt) other documents of one collection.
+    pub fn set_listing(&mut self, collection: CollectionId, listing: Listing) {
+        self.listings.insert(collection, listing);
     }
 
     /// Opens every collection of a checkpoint.

@@ -152,6 +152,13 @@ impl Keyring {
         ring
     }
 
+    /// The keys of these collections alone.
+    #[cfg(test)]
+    pub(crate) fn only(mut self, collections: &[CollectionId]) -> Self {
+        self.holdings.retain(|collection, _| collections.contains(collection));
+        self
+    }
+
     /// What to say of a collection that it does not hold.
     pub fn lack(&self) -> NoKey {
         if self.holds(CollectionId::UNTOLD) { NoKey::Behind } else { NoKey::NotAMember }

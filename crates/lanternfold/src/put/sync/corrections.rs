@@ -12,9 +12,9 @@ use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::encode;
 use serde::{Deserialize, Serialize};
 
-use crate::put::Put;
 use crate::put::journal::Journal;
 use crate::put::ledger::{earlier_notes, key_of, path_of};
+use crate::put::{Put, sending};
 use crate::session::Session;
 
 const KIND: &str = "synced";
@@ -111,7 +111,14 @@ impl Left {
 }
 
 impl LastSync {
-    pub fn open(session: &Session, client: &Client, put: &Put, listing: &Listing, is_dry: bool) -> Result<Self> {
+    pub fn open(
+        session: &Session,
+        client: &Client,
+        put: &Put,
+        listing: &Listing,
+        is_a_part: bool,
+        is_dry: bool,
+    ) -> Result<Self> {
         let path = path_of(&format!("{KIND}-{}", key_of(&put.prefix)), session, client)?;
         let (journal, notes) = Journal::open(path.clone())?;
         let (names, found, removed, drives, is_first, has_news) = Default::default();
@@ -121,7 +128,8 @@ impl LastSync {
             // An earlier ledger has no names. What has replaced one of its documents is newer than that, and not in it.
             let earlier = earlier_notes(session, client)?;
             let mut displaced = HashSet::<u64>::from_iter(earlier.keys().copied());
-            listing.iter().for_each(|listed| _ = displaced.remove(&listed.serial));
+            let whole = (is_a_part && !earlier.is_empty()).then(|| sending::listing(client)).transpose()?;
+            whole.as_deref().unwrap_or(listing).iter().for_each(|listed| _ = displaced.remove(&listed.serial));
             let oldest = displaced.into_iter().min().unwrap_or(u64::MAX);
             let mut noted = last_serials_beside(&path)?;
             take_in(&mut noted, Journal::open(FolderPut::path(session, client, &put.paths[0])?)?.1);

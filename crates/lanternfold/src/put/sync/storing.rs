@@ -7,11 +7,12 @@ use anyhow::Result;
 use lanternfold_client::{Cause, Client, Destination, Error, Listed, Listing, Name, Seen};
 
 use super::corrections::LastSync;
+use super::lister::Lister;
 use super::{Changes, WRITES_A_LISTING};
 use crate::exit;
 use crate::put::ledger::Ledger;
 use crate::put::remarks::Remarks;
-use crate::put::sending::{listing, send_all, write_each};
+use crate::put::sending::{send_all, write_each};
 use crate::put::{Upload, complain};
 use crate::session::Session;
 
@@ -22,6 +23,7 @@ const MOST_TRIES: usize = 3;
 
 pub struct Storing<'a> {
     pub client: &'a Client,
+    pub lister: Lister<'a>,
     pub ledger: &'a mut Ledger,
     pub last: &'a mut LastSync,
     pub changes: &'a mut Changes,
@@ -115,7 +117,7 @@ impl Storing<'_> {
                 arrived.insert(new);
                 Ok(())
             })?;
-            now = listing(self.client)?;
+            now = self.lister.after(&now)?;
         }
         uploads.retain(|upload| !arrived.contains(&upload.name));
         Ok((left, now))
@@ -143,7 +145,7 @@ impl Storing<'_> {
             self.changes.failures.extend(sent.codes);
             self.changes.barred.extend(sent.barred);
             let is_as_before = sent.stored.is_empty() && sent.overtaken.is_empty();
-            let after = if is_as_before { before.clone() } else { listing(self.client)? };
+            let after = if is_as_before { before.clone() } else { self.lister.after(&before)? };
             for name in sent.stored.iter().map(|(upload, _)| upload.name.clone()) {
                 match [&before, &after].map(|listing| listing.get(name.as_str())) {
                     [None, _] => self.changes.added.push(name),

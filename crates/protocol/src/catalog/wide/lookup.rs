@@ -121,16 +121,18 @@ mod tests {
 
     fn check(wide: &WideRows, rng: &mut StdRng) {
         let (lodger, root) = (lodger(rng), root(rng));
-        let ids = |is_it: &dyn Fn(&WideRow) -> bool| Vec::from_iter(wide.iter().filter(|it| is_it(it.1)).map(|it| it.0));
+        let ids =
+            |is_it: &dyn Fn(&WideRow) -> bool| Vec::from_iter(wide.iter().filter(|it| is_it(it.1)).map(|it| it.0));
         let with_key = ids(&|row| row.lodgers.iter().any(|it| it.key == lodger.key));
         assert_eq!(Vec::from_iter(wide.with_key(lodger.key).map(|it| it.0)), with_key);
         assert_eq!(wide.holder_of(lodger).map(|it| it.0), ids(&|row| row.lodgers.contains(&lodger)).first().copied());
         let sparse = ids(&|row| {
-            row.kept_by.is_none() && matches!(row.lodgers[..], [first] | [first, _] if first.stub.size_group() == Some(4))
+            row.kept_by.is_none()
+                && matches!(row.lodgers[..], [first] | [first, _] if first.stub.size_group() == Some(4))
         });
         assert_eq!(Vec::from_iter(wide.of_group(4, 2).map(|it| it.0)), sparse);
         assert_eq!(wide.has_chunk(root), !ids(&|row| row.slots() == 17 && row.roots == [root]).is_empty());
         let kept = wide.iter().filter(|(_, row)| row.kept_by.is_some()).flat_map(|(_, row)| &row.lodgers);
-        assert_eq!(wide.kept_bytes(), kept.map(|it| u64::from(it.stub.stored)).sum());
+        assert_eq!(wide.kept_bytes(), kept.map(|it| u64::from(it.stub.stored)).sum::<u64>());
     }
 }
