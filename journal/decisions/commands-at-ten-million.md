@@ -60,7 +60,9 @@ These were found by reading. Only the first was measured.
 
 ## What is open
 
-- A commit still passes over all stripes a few times, in the librarian (`placing_for`, `Room::new`) and in a server (`RegionView::all`, the index's copy). At 155,000 that should be a few milliseconds. It was not measured.
+- A commit still passes over all stripes a few times, in the librarian (`placing_for`, `Room::new`) and in a server (`RegionView::all`, the index's copy). With `--sizes full --slot-bytes 384` and no index,
+  single puts cost the librarian 15 ms each at 50,000 stripes and 23 ms at 125,000, and a server 35 and 65 ms beyond its idle work. By a profile at 50,000, half of the server's time went to the packer's rounds, which
+  look at every loose piece. Pieces so narrow probably all stay loose, which those of real slots do not. `RegionView::all` took 0.2 ms.
 - A first `sync`, and moving a long document, have the librarian pass over all kept versions.
 - `sync` without a prefix notes every name, and `give-up` holds them. So does the indexer that `purge` and `reseal` run. `purge` holds the names of all blocks while it waits for them to go.
 - A repeated `sync` fetches its blobs and the manifests since the checkpoint again. By calculation that is 30 to 50 MB at ten million.
