@@ -55,6 +55,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [one-typed-word](decisions/one-typed-word.md) | How is `§2254(d)(1)` or `post-conviction` matched as one word, on an index that has only its pieces? |
 | [text-index](decisions/text-index.md) † | What is in the index's blocks, how well does it rank, and how does a device know which document a number means? |
 | [index-blocks](decisions/index-blocks.md) | Where does the index of the text lie, and how are 16 of its blocks fetched for less than one document costs? |
+| [following through purges](decisions/following-through-purges.md) | How are new documents found in seconds after a restart or during a purge, and what would a sweep take? |
 | [hands](decisions/hands.md) | How does a search get by with two passes over the index, and what did the design on paper forget? |
 | [regions](decisions/regions.md) | How does a plain read come to scan documents alone, in a library that is already stored? |
 | [search](decisions/search.md) | How is a case found by its name, citation or docket number, on the reader's own device? |

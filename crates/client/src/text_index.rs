@@ -75,7 +75,7 @@ impl Admin<'_> {
     }
 
     /// Switches to the index that is in use, or to none if there is none, and returns the snapshot that did. Whatever an
-    /// indexer has begun can then not be stored, and one that follows the library next makes all of the index anew.
+    /// indexer has begun and not listed can then not be stored, and one that follows the library makes all of the index anew.
     pub async fn overtake_indexers(self) -> Result<u64, Error> {
         Ok(self.overtake_with(|old| old.generations.clone()).await?.switched)
     }

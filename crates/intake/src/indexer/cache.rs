@@ -9,6 +9,8 @@ use std::time::SystemTime;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_text::{READING, Text};
 use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 pub struct Cache {
     folder: PathBuf,
@@ -37,18 +39,13 @@ impl Cache {
 
     /// `None` if it is missing, damaged, or from another version.
     pub fn get(&self, content: Digest) -> Option<Text> {
-        let file = fs::read(self.folder.join(content.to_string())).ok()?;
-        let (body, checksum) = file.split_last_chunk()?;
-        let body = body.strip_prefix(&[READING]).filter(|_| crc32fast::hash(body).to_le_bytes() == *checksum)?;
-        postcard::from_bytes(body).ok()
+        checked(&fs::read(self.folder.join(content.to_string())).ok()?)
     }
 
     pub fn put(&self, content: Digest, text: &Text) -> io::Result<()> {
-        let mut file = postcard::to_extend(text, vec![READING]).expect("a vector grows");
-        file.extend(crc32fast::hash(&file).to_le_bytes());
         // Another part that is being made may be reading a copy of the same document.
         let mut new = tempfile::NamedTempFile::new_in(&self.folder)?;
-        new.write_all(&file)?;
+        new.write_all(&with_check(text))?;
         Ok(new.persist(self.folder.join(content.to_string())).map(drop)?)
     }
 
@@ -64,10 +61,24 @@ impl Cache {
             let file = file?;
             let key = file.file_name().to_str().and_then(|name| u64::from_str_radix(name.get(..16)?, 16).ok());
             let is_old = || file.metadata().and_then(|it| it.modified()).is_ok_and(|modified| modified <= before);
-            if key.is_none_or(|key| keys.binary_search(&key).is_err()) && is_old() {
+            if key.is_none_or(|key| keys.binary_search(&key).is_err()) && is_old() && !file.file_type()?.is_dir() {
                 fs::remove_file(file.path())?;
             }
         }
         lanternfold_disk::sync_folder(&self.folder)
     }
+}
+
+/// A file's bytes: the number of the rules by which it was made, the value, and a checksum.
+pub fn with_check(value: &impl Serialize) -> Vec<u8> {
+    let mut file = postcard::to_extend(value, vec![READING]).expect("a vector grows");
+    file.extend(crc32fast::hash(&file).to_le_bytes());
+    file
+}
+
+/// The inverse of [`with_check`]. `None` if it is damaged, or was made by other rules.
+pub fn checked<T: DeserializeOwned>(file: &[u8]) -> Option<T> {
+    let (body, checksum) = file.split_last_chunk()?;
+    let body = body.strip_prefix(&[READING]).filter(|_| crc32fast::hash(body).to_le_bytes() == *checksum)?;
+    postcard::from_bytes(body).ok()
 }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Weak};
 use std::time::{Instant, SystemTime};
 
 use futures::StreamExt;
@@ -13,10 +13,11 @@ use lanternfold_client::{Catalog, Client, Listed, Name};
 use lanternfold_protocol::catalog::{Generation, GenerationId, Tally, WriteId};
 use lanternfold_protocol::offload;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_text::{Builder, Built, Contents, Document, Layout, Part, Scratch, Source, Text};
+use lanternfold_text::{Builder, Built, Contents, Document, Keys, Layout, Part, Scratch, Source, Text};
 
 use super::cache::Cache;
-use super::{Error, Settings, reading};
+use super::kept::{Circumstances, Kept};
+use super::{Error, SMALL_BLOCKS, Settings, Unread, reading};
 
 /// Documents that are read together. A stripe is fetched once for each such batch that has any of its documents.
 const BATCH: usize = 1 << 18;
@@ -30,6 +31,7 @@ pub struct Maker {
     pub client: Client,
     pub settings: Settings,
     pub cache: Arc<Cache>,
+    pub kept: Kept,
     /// Once a file of the cache has been found missing or damaged, each is checked before a build relies on it.
     pub doubts_cache: AtomicBool,
     /// A shelf whose lists fill so many stripes is dealt.
@@ -49,6 +51,9 @@ pub struct Order {
     pub known_read: u64,
     /// What has not been read by then is left without its text.
     pub deadline: Option<Instant>,
+    /// Whether it is the part that is made anew at every update.
+    pub is_recent: bool,
+    pub circumstances: Circumstances,
 }
 
 /// A part whose documents have been read.
@@ -61,7 +66,7 @@ pub struct Draft {
     /// Whether any PDF lacks text.
     pub has_scans: bool,
     /// Those that are to be read again, with the reason if it was not a lack of time.
-    pub unread: Vec<(Name, Option<Arc<io::Error>>)>,
+    pub unread: Unread,
     /// How the name of each of its files in the cache begins.
     cached: Vec<u64>,
 }
@@ -79,6 +84,13 @@ pub struct Stored {
     pub part: Part,
     pub generation: Generation,
     pub contents: Contents,
+}
+
+/// What a build asks of its maker. Both fail once nobody waits for the part, which ends the build.
+struct Wanted<'a> {
+    maker: &'a Maker,
+    keys: IndexKeys<'a>,
+    waiter: Weak<()>,
 }
 
 impl Maker {
@@ -233,13 +245,14 @@ impl Maker {
             draft.cached.push(Cache::key(Digest(read.content)));
         }
         let (collection, record) = (name.collection().0, record.unwrap_or_default().into());
-        let document = Document { collection, case, serial, version, record, ..read };
+        let document = Document { collection, case, serial, version, row: row_of(listed), record, ..read };
         draft.builder.add(earlier, &document).map_err(|error| self.failure(error))
     }
 
     /// Builds a draft, and stores its blocks as a new generation.
     pub async fn store(self: &Arc<Self>, draft: Draft, id: GenerationId) -> Result<Stored, Error> {
-        let Draft { order: Order { catalog, mut earlier, .. }, builder, read, .. } = draft;
+        let Draft { order, builder, read, .. } = draft;
+        let (catalog, mut earlier) = (&order.catalog, order.earlier.clone());
         let scheme = self.client.members().roster.scheme;
         let layout = Layout {
             dealt_from: self.dealt_from.load(Relaxed).saturating_mul(scheme.seats),
@@ -251,7 +264,17 @@ impl Maker {
         // The keyring is no older than the catalog, so no member who was removed before a write can open its words.
         let (hash, maker, keyring) = (builder.hash(&earlier), self.clone(), self.client.keyring());
         let salt = id.begun << 32 | u64::from(id.nonce);
-        let built = offload(move || builder.finish(&mut earlier, layout, &*maker, &IndexKeys(&keyring), salt)).await;
+        let waiter = Arc::new(());
+        let build = {
+            let waiter = Arc::downgrade(&waiter);
+            move || {
+                let wanted = Wanted { maker: &maker, keys: IndexKeys(&keyring), waiter };
+                // In one pool with a main part, each step of a recent part would wait for a whole batch of the other's.
+                let threads = rayon::ThreadPoolBuilder::new().build().map_err(io::Error::other)?;
+                threads.install(|| builder.finish(&mut earlier, layout, &wanted, &wanted, salt))
+            }
+        };
+        let built = offload(build).await;
         let Built { part, mut blocks, contents } = built.map_err(|error| self.failure(error))?;
 
         let count = blocks.count();
@@ -267,12 +290,22 @@ impl Maker {
         }
         let tally = catalog.tally();
         let generation = Generation { id, blocks: count };
-        Ok(Stored { snapshot: catalog.snapshot(), read, hash, tally, part, generation, contents })
+        let mut stored = Stored { snapshot: catalog.snapshot(), read, hash, tally, part, generation, contents };
+        if count > SMALL_BLOCKS || !order.earlier.is_empty() {
+            self.kept.put(&mut stored, &order).map_err(|error| self.failure(error))?;
+        }
+        Ok(stored)
     }
 
     pub fn failure(&self, error: io::Error) -> Error {
         error.downcast().unwrap_or_else(|error| Error::Cache(self.cache.folder().into(), error))
     }
+}
+
+/// See [`Document::row`].
+pub fn row_of(Listed { serial, details, .. }: Listed) -> u64 {
+    let row = postcard::to_stdvec(&(serial, details.owned())).expect("a vector grows");
+    u64::from_le_bytes(Digest::of(&row).0.as_chunks().0[0])
 }
 
 /// That of a long PDF, where only its record can tell readers which bytes those are.
@@ -294,5 +327,26 @@ impl Source for Maker {
 
     fn labels(&self, document: &Document) -> (Vec<String>, u8) {
         Record::parse(&document.record).map(|record| record.labels()).unwrap_or_default()
+    }
+}
+
+impl Source for Wanted<'_> {
+    fn text(&self, document: &Document) -> io::Result<Text> {
+        self.waiter.upgrade().ok_or_else(|| io::Error::other("the part is no longer wanted"))?;
+        self.maker.text(document)
+    }
+
+    fn labels(&self, document: &Document) -> (Vec<String>, u8) {
+        self.maker.labels(document)
+    }
+}
+
+impl Keys for Wanted<'_> {
+    fn seal(&self, collection: u16, context: &[u8], plain: &[u8]) -> Option<Vec<u8>> {
+        self.waiter.upgrade().and_then(|_| self.keys.seal(collection, context, plain))
+    }
+
+    fn open(&self, collection: u16, context: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+        self.keys.open(collection, context, sealed)
     }
 }

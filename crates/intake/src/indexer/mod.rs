@@ -2,12 +2,16 @@
 //!
 //! Each [update](Indexer::update) reads what is new, builds blocks, stores them, and then switches readers to them in one
 //! commit. Until that commit readers see the old index, so a crash at any moment leaves them a whole one. The indexer
-//! keeps only a cache, and can make everything anew from the library.
+//! can make everything anew from the library, and what it keeps on disk only saves time.
 //!
-//! An update of a large library builds only the recent part. Larger parts are rebuilt beside the updates, as [`Job`]s.
+//! Unless the index is small, an update builds only the recent part. Larger parts are made beside the updates, as
+//! [`Job`]s, so new documents go on being published during a purge. A restarted indexer goes on with the parts it has kept.
 
 mod cache;
+mod kept;
 mod making;
+mod own;
+mod reaching;
 mod reading;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,10 +25,11 @@ use lanternfold_client::{Catalog, Client, Listed, Name};
 use lanternfold_protocol::catalog::{Generation, GenerationId, Hands, TextIndex, WriteId};
 use lanternfold_protocol::keyring::CollectionId;
 use lanternfold_text::{Contents, Header};
-use tokio::sync::oneshot;
 
 use self::cache::Cache;
-use self::making::{Draft, Maker, Order, Stored};
+use self::kept::{Circumstances, Kept, Reopened};
+use self::making::{Draft, Maker, Order, Stored, row_of};
+use self::own::{Dues, Job, Own};
 use crate::pdf::Sandbox;
 
 /// How often a following indexer looks for changes. In a large library it may switch as often.
@@ -40,10 +45,8 @@ const SMALL_BLOCKS: u32 = 256;
 const MOST_RECENT: usize = 1000;
 /// Likewise a large library's main part. Every device downloads the numbers of those that are outdated.
 const MOST_SINCE_MAIN: usize = 30_000;
-/// So many changed names are remembered. Beyond that, as in an import, changes wait for a new main part.
-const MOST_REMEMBERED: usize = 200_000;
-/// Another indexer may win the switch, and then this one has to look again.
-const MOST_TRIES: usize = 3;
+/// No recent part is made of more. They wait for a larger part, as in an import.
+const MOST_AT_AN_UPDATE: usize = 200_000;
 
 /// Keeps one library's index up to date.
 pub struct Indexer {
@@ -58,10 +61,9 @@ pub struct Indexer {
     known: Vec<Contents>,
     /// Unless that is empty, it has the text of all that was written by this snapshot.
     known_read: u64,
-    /// Each name that has changed since the snapshot `changed_since`, with one that is no earlier than its last change.
+    /// Each name that has changed since its main part, or else since `done`, with a snapshot no earlier than its last change.
     changed: BTreeMap<Name, u64>,
-    changed_since: u64,
-    /// The last index that this process published.
+    /// The library's index, if it has the contents of its parts.
     own: Option<Own>,
     /// For how long a large library keeps a part that has been replaced, while there is room. A search takes several rounds,
     /// and a follower switches more often than one on a slow line ends.
@@ -128,25 +130,6 @@ pub enum Error {
     SmallSlots,
 }
 
-struct Own {
-    switched: u64,
-    /// The main part, and perhaps a middle one.
-    base: Vec<Stored>,
-    recent: Option<Stored>,
-    /// The parts that searches under way may need, and when each was replaced. Later ones come first.
-    previous: Vec<(Generation, Instant)>,
-    /// What will replace the main part and the middle one.
-    jobs: [Option<Job>; 2],
-    /// Since when the base has held the words of a removed document.
-    outdated_since: Option<Instant>,
-}
-
-/// A part that is being made on a thread of its own. Dropping this stops it.
-struct Job {
-    id: GenerationId,
-    outcome: oneshot::Receiver<Result<(Stored, Unread), Error>>,
-}
-
 type Unread = Vec<(Name, Option<Arc<io::Error>>)>;
 
 impl Indexer {
@@ -156,12 +139,13 @@ impl Indexer {
         let maker = Arc::new(Maker {
             client,
             settings,
+            kept: Kept::within(cache.folder()),
             cache,
             doubts_cache: false.into(),
             dealt_from: Hands::LEAST_DEALT.into(),
         });
-        let (catalog, epochs, done, known, changed, changed_since, own, lingering, obeyed) = Default::default();
-        Ok(Self { maker, catalog, epochs, done, known, known_read: 0, changed, changed_since, own, lingering, obeyed })
+        let (catalog, epochs, done, known, changed, own, lingering, obeyed) = Default::default();
+        Ok(Self { maker, catalog, epochs, done, known, known_read: 0, changed, own, lingering, obeyed })
     }
 
     /// Has it deal lists into [`Hands`] from so many stripes on, in place of the usual number, whenever it makes a main part.
@@ -184,7 +168,7 @@ impl Indexer {
                     pause = self.between_switches();
                 }
                 Ok(_) => {}
-                Err(Error::Lost(_)) if failures == 1 => {}
+                Err(Error::Lost(_) | Error::Library(lanternfold_client::Error::Superseded)) if failures == 1 => {}
                 Err(error) => {
                     tracing::warn!(%error, "the index of the text is not up to date");
                     let is_published = matches!(error, Error::Unread(..));
@@ -196,45 +180,17 @@ impl Indexer {
     }
 
     /// It ends early if the library turns large, since nobody can search that by name until it has an index with records.
+    /// So it does when a job ends, for which a purge may be waiting.
     async fn rest_until(&self, end: tokio::time::Instant) {
         let (client, was_small) = (&self.maker.client, self.catalog.as_ref().is_some_and(|it| !it.is_large()));
         while was_small && tokio::time::Instant::now() + LOOKING < end {
             tokio::time::sleep(LOOKING).await;
-            if client.refresh().await.is_ok() && client.is_large() {
+            let has_news = self.own.iter().flat_map(|own| own.jobs.iter().flatten()).any(Job::has_news);
+            if has_news || client.refresh().await.is_ok() && client.is_large() {
                 return;
             }
         }
         tokio::time::sleep_until(end).await;
-    }
-
-    /// Updates once, though another indexer may be following the library. It returns `None` if that one did the work.
-    ///
-    /// A follower can switch to a recent part sooner than anyone can make a whole index. Once it has been
-    /// [overtaken](lanternfold_client::Admin::overtake_indexers), here or by the caller, it makes a whole one too.
-    /// For [`Goal::Rebuilt`] it is told to empty its cache first, so that its index is as good as this one's.
-    pub async fn reach(&mut self, mut goal: Goal, mut overtaken: Option<u64>) -> Result<Option<Report>, Error> {
-        let client = self.maker.client.clone();
-        for _ in 1..MOST_TRIES {
-            match self.update(goal).await {
-                Err(Error::Library(lanternfold_client::Error::Superseded)) => {
-                    let index = client.steps().text_index().await?;
-                    if overtaken.is_some_and(|since| index.is_made_since(since)) {
-                        return Ok(None);
-                    }
-                    if goal == Goal::Rebuilt {
-                        let index = client.admin().order_rebuilding().await?;
-                        // All that this one's cache has is fresh by now.
-                        (goal, overtaken, self.obeyed) =
-                            (Goal::Resealed, Some(index.switched), index.order_to_rebuild());
-                    } else if overtaken.is_none() {
-                        overtaken = Some(client.admin().overtake_indexers().await?);
-                    }
-                }
-                Err(Error::Lost(_)) => {}
-                outcome => return outcome,
-            }
-        }
-        self.update(goal).await
     }
 
     fn between_switches(&self) -> Duration {
@@ -253,29 +209,25 @@ impl Indexer {
             self.maker.cache.keep_only(Vec::new(), SystemTime::now()).map_err(|it| self.maker.failure(it))?;
             (self.done, self.obeyed) = (None, order);
         }
-        // Only who built a part knows what is in it, and since when it has been due for purging.
-        if self.own.take_if(|own| own.switched != catalog.text_index().switched).is_some() {
-            self.done = None;
-        }
-        let (mut blocks, mut unread) = (0, Vec::new());
-        let is_large = catalog.is_large();
-        if !self.keeps_base(goal, is_large) {
-            let is_same = self.done.and_then(|done| self.changed_after(done)).is_some_and(|names| names.is_empty());
-            if goal == Goal::Following && is_same && !self.must_purge() {
+        self.take_up(&catalog, goal == Goal::Following && order.is_none())?;
+        self.tidy(&catalog)?;
+        let (blocks, unread);
+        if goal == Goal::Following && self.has_large_main() {
+            match self.keep_up(&catalog).await? {
+                None if self.done == Some(catalog.snapshot()) => {
+                    return self.drop_previous(&catalog).await.map(|()| None);
+                }
+                made => (blocks, unread) = made.unwrap_or_default(),
+            }
+        } else {
+            let is_same = self.done.is_some_and(|done| self.changed_after(done).next().is_none());
+            if goal == Goal::Following && is_same {
                 return self.drop_previous(&catalog).await.map(|()| None);
             }
             (blocks, unread) = self.make_whole(&catalog, goal).await?;
-        } else {
-            let base = self.finished_base(catalog.snapshot())?;
-            self.start_jobs(&catalog, base.is_none() && is_large);
-            let own = self.own.as_ref().expect("it keeps its base");
-            let newest = own.parts().last().expect("it has a main part");
-            let is_behind = newest.tally != catalog.tally() || self.changed.values().any(|&at| at > newest.snapshot);
-            if base.is_some() || is_behind {
-                (blocks, unread) = self.make_recent(&catalog, base.unwrap_or_else(|| own.base.clone())).await?;
-            } else if self.done == Some(catalog.snapshot()) {
-                return self.drop_previous(&catalog).await.map(|()| None);
-            }
+        }
+        if self.own.is_none() {
+            self.changed.clear();
         }
 
         // Only once all others have had their turn, and are published: a PDF that fails every time must hold up none.
@@ -319,48 +271,93 @@ impl Indexer {
         let catalog = catalog?;
         let earlier = self.catalog.replace(catalog.clone());
         if let Some(earlier) = &earlier {
-            let names = changes(&catalog, earlier).take(MOST_REMEMBERED + 1);
-            self.changed.extend(names.map(|name| (name, catalog.snapshot())));
+            self.changed.extend(changes(&catalog, earlier).map(|name| (name, catalog.snapshot())));
             if earlier.is_large() != catalog.is_large() {
                 (self.done, self.own) = (None, None);
             }
             // Searches count even a write that a later one has undone, until the header has the new tally.
             self.done.take_if(|_| earlier.tally() != catalog.tally());
         }
-        if earlier.is_none() || self.changed.len() > MOST_REMEMBERED {
-            (self.changed, self.changed_since) = (BTreeMap::new(), catalog.snapshot());
-        }
         Ok(catalog)
     }
 
-    /// Those of the names that have changed after a snapshot, if they are all remembered.
-    fn changed_after(&self, snapshot: u64) -> Option<Vec<Name>> {
-        let names = self.changed.iter().filter(|(_, at)| **at > snapshot).map(|(name, _)| name.clone());
-        (self.changed_since <= snapshot).then(|| names.collect())
+    /// Sees whether it can build upon the library's index. Only who has the contents of a part knows what a change outdates.
+    fn take_up(&mut self, catalog: &Catalog, may_go_on: bool) -> Result<(), Error> {
+        let (index, has_large_main) = (catalog.text_index(), self.has_large_main());
+        match &mut self.own {
+            Some(own) if own.switched == index.switched => return Ok(()),
+            Some(own) if may_go_on && has_large_main && own.is_in(index) => {
+                own.be_overtaken(index);
+                return Ok(());
+            }
+            Some(_) => (self.own, self.done) = (None, None),
+            None => {}
+        }
+        if !may_go_on || self.done.is_some() {
+            return Ok(());
+        }
+        let Maker { client, kept, .. } = &*self.maker;
+        let Ok(header) = Header::open(&index.header, &IndexKeys(&client.keyring())) else { return Ok(()) };
+        let parts = header.parts.into_iter().zip(&index.generations);
+        let parts = parts.map_while(|(part, &generation)| kept.get(part, generation, self.circumstances(catalog)));
+        let (mut own, mut changed) = (Own::new(index.switched, Vec::new(), None), BTreeMap::new());
+        for Reopened { stored, is_recent, names } in parts {
+            let at = stored.snapshot.max(own.base.last().map_or(0, |before| before.snapshot + 1));
+            changed.extend(names.into_iter().map(|name| (name, at)));
+            if is_recent { own.recent = Some(stored) } else { own.base.push(stored) }
+        }
+        let Some(&Stored { snapshot, read, .. }) = own.parts().last() else { return Ok(()) };
+
+        let known = Vec::from_iter(own.parts().map(|part| part.contents.clone()));
+        let all = catalog.listings().flat_map(|(_, listing)| listing.iter());
+        let compared = Contents::compare(&known, all.map(|it| (it.collection.0, it.name, row_of(it))), |id, name| {
+            let name = Name::new(name).map(|name| name.within(CollectionId(id)));
+            changed.extend(name.map(|name| (name, catalog.snapshot().max(snapshot + 1))));
+        });
+        compared.map_err(|error| self.maker.failure(error))?;
+        let (switched, dues) = kept.dues().unwrap_or_default();
+        own.dues = if switched == index.switched { dues } else { Dues { overtaken: Some(index.switched), ..dues } };
+        (self.own, self.changed, self.known, self.known_read) = (Some(own), changed, known, read);
+        Ok(())
+    }
+
+    /// Removes what it has kept of parts that are out of use.
+    fn tidy(&self, catalog: &Catalog) -> Result<(), Error> {
+        let own = self.own.as_ref().map(|own| Vec::from_iter(own.generations()));
+        let in_use = own.as_ref().unwrap_or(&catalog.text_index().generations).iter().map(|generation| generation.id);
+        self.maker.kept.keep_only(in_use).map_err(|error| self.maker.failure(error))
+    }
+
+    fn circumstances(&self, catalog: &Catalog) -> Circumstances {
+        let reads_scans = self.maker.settings.pdfs.reads_scans();
+        Circumstances { epochs: self.epochs, is_large: catalog.is_large(), reads_scans }
+    }
+
+    fn changed_after(&self, snapshot: u64) -> impl Iterator<Item = &Name> {
+        self.changed.iter().filter(move |(_, at)| **at > snapshot).map(|(name, _)| name)
     }
 
     fn has_changed_by(&self, part: &Stored, most: usize) -> bool {
-        self.changed_after(part.snapshot).is_none_or(|names| names.len() > most)
+        self.changed_after(part.snapshot).nth(most).is_some()
     }
 
-    fn must_purge(&self) -> bool {
-        let since = self.own.as_ref().and_then(|own| own.outdated_since);
-        since.is_some_and(|since| since.elapsed() > self.maker.settings.purging)
+    /// Otherwise each update makes the whole index.
+    fn has_large_main(&self) -> bool {
+        self.own.as_ref().is_some_and(|own| own.base[0].generation.blocks > SMALL_BLOCKS)
     }
 
-    /// Whether this update makes only a recent part.
-    fn keeps_base(&self, goal: Goal, is_large: bool) -> bool {
-        let main = self.own.as_ref().map(|own| &own.base[0]).filter(|main| main.generation.blocks > SMALL_BLOCKS);
-        let will_do = |main| is_large || !self.must_purge() && !self.has_changed_by(main, MOST_RECENT);
-        goal == Goal::Following && main.is_some_and(will_do)
-    }
-
-    /// For the part that follows `earlier`, unless too much has changed since those.
-    fn order(&self, catalog: &Catalog, earlier: &[Stored]) -> Option<Order> {
-        let names = earlier.last().map_or(Some(Vec::new()), |last| self.changed_after(last.snapshot))?;
-        let earlier = earlier.iter().map(|part| part.contents.clone()).collect();
-        let (known, known_read) = (self.known.clone(), if self.known.is_empty() { 0 } else { self.known_read });
-        Some(Order { catalog: catalog.clone(), earlier, names, known, known_read, deadline: None })
+    /// For the part that follows `earlier`.
+    fn order(&self, catalog: &Catalog, earlier: &[Stored]) -> Order {
+        Order {
+            catalog: catalog.clone(),
+            earlier: earlier.iter().map(|part| part.contents.clone()).collect(),
+            names: earlier.last().iter().flat_map(|last| self.changed_after(last.snapshot)).cloned().collect(),
+            known: self.known.clone(),
+            known_read: if self.known.is_empty() { 0 } else { self.known_read },
+            deadline: None,
+            is_recent: false,
+            circumstances: self.circumstances(catalog),
+        }
     }
 
     /// Makes an index of a main part alone, unless the library's will do. Returns the number of new blocks.
@@ -368,8 +365,9 @@ impl Indexer {
         let (is_following, current) = (goal == Goal::Following, catalog.text_index());
         let may_skip = is_following && !current.exists() && !catalog.is_large();
         let deadline = (is_following && !self.known.is_empty()).then(|| Instant::now() + SWITCHING);
-        let order = Order { deadline, ..self.order(catalog, &[]).expect("it follows nothing") };
-        if let Some(names) = self.done.and_then(|done| self.changed_after(done)).filter(|_| may_skip) {
+        let order = Order { deadline, ..self.order(catalog, &[]) };
+        if let Some(done) = self.done.filter(|_| may_skip) {
+            let names = self.changed_after(done).cloned().collect();
             let only_changes = Order { earlier: self.known.clone(), names, ..order.clone() };
             if matches!(self.maker.read(only_changes).await?, Draft { has_text: false, unread, .. } if unread.is_empty())
             {
@@ -382,65 +380,82 @@ impl Indexer {
             return Err(Error::Scans);
         }
         let unread = std::mem::take(&mut draft.unread);
-        let will_do = |header: Header| {
+        let will_do = |header: &Header| {
             let is_exact = !header.has_outdated && (is_following || header.parts.len() == current.generations.len());
             !header.is_former
                 && header.contents == draft.builder.hash(&[])
-                && catalog.tally().is_none_or(|tally| tally == tally_of(&header))
+                && catalog.tally().is_none_or(|tally| tally == tally_of(header))
                 && current.order_to_rebuild().is_none()
                 && is_exact
                 && matches!(goal, Goal::Following | Goal::Exact)
         };
-        if may_skip && !draft.has_text
-            || Header::open(&current.header, &IndexKeys(&self.maker.client.keyring())).is_ok_and(will_do)
-        {
-            self.known = vec![draft.builder.into_contents().map_err(|error| self.maker.failure(error))?];
-            self.known_read = draft.read;
+        let header = Header::open(&current.header, &IndexKeys(&self.maker.client.keyring())).ok().filter(will_do);
+        if may_skip && !draft.has_text || header.is_some() {
+            let Draft { order, builder, read, .. } = draft;
+            let hash = builder.hash(&[]);
+            let mut contents = builder.into_contents().map_err(|error| self.maker.failure(error))?;
+            // Any indexer numbers the same documents alike, so these are the contents of another's main part too.
+            if let Some([part]) = header.as_ref().map(|header| &header.parts[..])
+                && let Some(&generation) = current.generations.first().filter(|main| main.blocks > SMALL_BLOCKS)
+                && self.own.is_none()
+            {
+                let (snapshot, tally, part) = (catalog.snapshot(), catalog.tally(), part.clone());
+                let mut main = Stored { snapshot, read, hash, tally, part, generation, contents };
+                self.maker.kept.put(&mut main, &order).map_err(|error| self.maker.failure(error))?;
+                self.maker.kept.note(current.switched, Dues::default());
+                self.changed.clear();
+                (contents, self.own) = (main.contents.clone(), Some(Own::new(current.switched, vec![main], None)));
+            }
+            (self.known, self.known_read) = (vec![contents], read);
             return Ok((0, unread));
         }
         let main = self.maker.store(draft, GenerationId::random(catalog.snapshot())).await?;
         let blocks = main.generation.blocks as usize;
-        self.own.iter_mut().for_each(|own| own.jobs = [None, None]);
         self.switch(catalog, vec![main], None, is_following).await.map(|()| (blocks, unread))
     }
 
-    async fn make_recent(&mut self, catalog: &Catalog, base: Vec<Stored>) -> Result<(usize, Unread), Error> {
-        let Some(order) = self.order(catalog, &base) else {
-            // The next main part will have the changes. Meanwhile a new base is better than the old.
-            if base.iter().any(|part| !catalog.text_index().generations.contains(&part.generation)) {
-                self.switch(catalog, base, None, true).await?;
-            }
-            return Ok((0, Vec::new()));
-        };
-        let deadline = Some(Instant::now() + self.between_switches());
-        let mut draft = self.maker.read(Order { deadline, ..order }).await?;
-        let unread = std::mem::take(&mut draft.unread);
-        let recent = self.maker.store(draft, GenerationId::random(catalog.snapshot())).await?;
-        let blocks = recent.generation.blocks as usize;
-        self.switch(catalog, base, Some(recent), true).await.map(|()| (blocks, unread))
-    }
-
-    /// The new base, if a job has finished.
-    fn finished_base(&mut self, now: u64) -> Result<Option<Vec<Stored>>, Error> {
-        let own = self.own.as_mut().expect("it keeps its base");
-        for level in 0..own.jobs.len() {
-            let Some(outcome) = own.jobs[level].as_mut().and_then(Job::poll) else { continue };
-            // A middle part is of no use without the main part that it follows.
-            own.jobs[level..].fill_with(|| None);
-            let (part, unread) = outcome?;
-            self.changed.extend(unread.into_iter().map(|(name, _)| (name, now)));
-            return Ok(Some([&own.base[..level], &[part]].concat()));
+    /// Sees to the jobs, and makes a recent part if one is needed. Returns the number of new blocks if it has switched.
+    async fn keep_up(&mut self, catalog: &Catalog) -> Result<Option<(usize, Unread)>, Error> {
+        let mut unread = Vec::new();
+        let finished = self.own.as_mut().expect("it has a main part").finished_base(&mut unread)?;
+        self.changed.extend(unread.into_iter().map(|(name, _)| (name, catalog.snapshot() + 1)));
+        if finished.is_none() {
+            self.start_jobs(catalog);
         }
-        Ok(None)
+        let own = self.own.as_ref().expect("it has a main part");
+        // Whoever waits for the new main part must see that it is being made.
+        let is_awaited = own.dues.overtaken.is_some() && own.switched_at.is_none_or(|at| at.elapsed() > SWITCHING);
+        let must_switch = finished.is_some() || is_awaited;
+        let made = finished.iter().flat_map(|base| base.last()).map(|part| part.generation.blocks as usize).sum();
+        let (base, recent) = finished.map_or_else(|| (own.base.clone(), own.recent.clone()), |base| (base, None));
+        let last = base.last().expect("it has a main part");
+        let newest = recent.as_ref().unwrap_or(last);
+        let is_behind = newest.tally != catalog.tally() || self.has_changed_by(newest, 0);
+
+        if is_behind && !self.has_changed_by(last, MOST_AT_AN_UPDATE) {
+            let deadline = Some(Instant::now() + self.between_switches());
+            let mut draft = self.maker.read(Order { deadline, is_recent: true, ..self.order(catalog, &base) }).await?;
+            let unread = std::mem::take(&mut draft.unread);
+            let recent = self.maker.store(draft, GenerationId::random(catalog.snapshot())).await?;
+            let blocks = made + recent.generation.blocks as usize;
+            self.switch(catalog, base, Some(recent), true).await.map(|()| Some((blocks, unread)))
+        } else if must_switch {
+            self.switch(catalog, base, recent, true).await.map(|()| Some((made, Vec::new())))
+        } else {
+            Ok(None)
+        }
     }
 
-    fn start_jobs(&mut self, catalog: &Catalog, may_start: bool) {
-        for (level, most) in [MOST_SINCE_MAIN, MOST_RECENT].into_iter().enumerate().filter(|_| may_start) {
-            let Own { base, jobs, .. } = self.own.as_ref().expect("it keeps its base");
-            let is_due = self.has_changed_by(&base[level.min(base.len() - 1)], most) || level == 0 && self.must_purge();
-            if is_due && jobs[level].is_none() {
-                let job = self.order(catalog, &base[..level]).map(|order| Job::start(self.maker.clone(), order));
-                self.own.as_mut().expect("it keeps its base").jobs[level] = job;
+    fn start_jobs(&mut self, catalog: &Catalog) {
+        let levels: &[usize] = if catalog.is_large() { &[MOST_SINCE_MAIN, MOST_RECENT] } else { &[MOST_RECENT] };
+        for (level, &most) in levels.iter().enumerate() {
+            let own @ Own { base, jobs, dues, .. } = self.own.as_ref().expect("it has a main part");
+            let is_owed = level == 0 && (dues.overtaken.is_some() || own.must_purge(self.maker.settings.purging));
+            if jobs[level].is_none() && (is_owed || self.has_changed_by(&base[level.min(base.len() - 1)], most)) {
+                // A large library's main part takes longer than that only to look its documents up.
+                let deadline = (!catalog.is_large()).then(|| Instant::now() + SWITCHING);
+                let job = Job::start(self.maker.clone(), Order { deadline, ..self.order(catalog, &base[..level]) });
+                self.own.as_mut().expect("it has a main part").jobs[level] = Some(job);
             }
         }
     }
@@ -448,7 +463,8 @@ impl Indexer {
     /// Lets the indexes before this one go, once no search can be under way in them.
     async fn drop_previous(&mut self, catalog: &Catalog) -> Result<(), Error> {
         let Some(own) = &self.own else { return Ok(()) };
-        let has_more = catalog.text_index().generations.len() > own.parts().count() + own.jobs.iter().flatten().count();
+        let is_other = |listed: &Generation| own.generations().all(|generation| generation != *listed);
+        let has_more = catalog.text_index().generations.iter().any(is_other);
         if has_more && own.previous.iter().all(|(_, since)| since.elapsed() >= self.lingering) {
             self.switch(catalog, own.base.clone(), own.recent.clone(), false).await?;
         }
@@ -464,7 +480,7 @@ impl Indexer {
         keeps_previous: bool,
     ) -> Result<(), Error> {
         let client = &self.maker.client;
-        let mut new = Own { switched: 0, base, recent, previous: Vec::new(), jobs: [None, None], outdated_since: None };
+        let mut new = Own::new(0, base, recent);
         self.known = new.parts().map(|part| part.contents.clone()).collect();
         let &Stored { snapshot, read, hash: contents, tally, .. } = new.parts().last().expect("it has a main part");
         self.known_read = read;
@@ -474,11 +490,14 @@ impl Indexer {
         let header = Header { snapshot, contents, has_records, has_outdated, parts, tally, read, is_former: false };
         let header = header.seal(&IndexKeys(&client.keyring())).map_err(lanternfold_client::Error::from)?;
 
-        // A generation that is listed, with no blocks as yet, stays open for storing.
-        let jobs =
-            self.own.iter().flat_map(|own| own.jobs.iter().flatten()).map(|job| Generation { id: job.id, blocks: 0 });
+        let go_on = self.own.as_ref().map(|old| old.jobs_beside(&new.base)).unwrap_or_default();
+        let jobs = self.own.iter().flat_map(|old| old.jobs.iter().zip(go_on)).filter(|(_, goes_on)| *goes_on);
+        let jobs = jobs.flat_map(|(job, _)| job).map(|job| Generation { id: job.id, blocks: 0 });
         let mut generations = Vec::from_iter(new.parts().map(|it| it.generation).chain(jobs));
-        if let Some(old) = self.own.as_ref().filter(|_| keeps_previous && has_records) {
+        let has_same_main = self.own.as_ref().is_some_and(|old| old.base[0].generation == new.base[0].generation);
+        // A purge does not wait for searches.
+        let is_awaited = |old: &Own| old.dues.overtaken.is_some() && !has_same_main;
+        if let Some(old) = self.own.as_ref().filter(|old| keeps_previous && has_records && !is_awaited(old)) {
             // In this order no part goes before one that follows it, so a reader need only look for its last.
             let now = Instant::now();
             let replaced = old.parts().map(|it| (it.generation, now));
@@ -489,17 +508,25 @@ impl Indexer {
         }
         let switch =
             client.admin().switch_text_index(WriteId::random(), catalog.text_index(), header.into(), generations);
-        new.switched = switch.await?.switched;
-
-        if let Some(old) = self.own.take() {
-            let has_same_main = old.base[0].generation == new.base[0].generation;
-            (new.jobs, new.outdated_since) = (old.jobs, old.outdated_since.filter(|_| has_same_main));
+        let switched = switch.await;
+        if let (Err(lanternfold_client::Error::Superseded), Some(old)) = (&switched, &mut self.own) {
+            old.drop_jobs_unlisted_by(catalog.text_index());
         }
-        new.outdated_since = has_outdated.then(|| new.outdated_since.unwrap_or_else(Instant::now));
+        (new.switched, new.switched_at) = (switched?.switched, Some(Instant::now()));
+
+        if let Some(mut old) = self.own.take() {
+            new.jobs = [0, 1].map(|level| old.jobs[level].take_if(|_| go_on[level]));
+            new.dues = old.dues;
+        }
+        let outdated_since = new.dues.outdated_since.filter(|_| has_same_main);
+        new.dues = Dues {
+            outdated_since: has_outdated.then(|| outdated_since.unwrap_or_else(SystemTime::now)),
+            overtaken: new.dues.overtaken.filter(|&since| new.base[0].generation.id.begun < since),
+        };
+        self.maker.kept.note(new.switched, new.dues);
         self.changed.retain(|_, at| *at > new.base[0].snapshot);
-        self.changed_since = self.changed_since.max(new.base[0].snapshot);
         self.own = Some(new);
-        Ok(())
+        self.tidy(catalog)
     }
 }
 
@@ -512,36 +539,3 @@ fn changes<'a>(now: &'a Catalog, then: &'a Catalog) -> impl Iterator<Item = Name
 }
 
 const _: () = assert!(2 * Header::MOST_PARTS + 2 <= TextIndex::MOST_GENERATIONS);
-
-impl Own {
-    fn parts(&self) -> impl Iterator<Item = &Stored> {
-        self.base.iter().chain(&self.recent)
-    }
-}
-
-impl Job {
-    fn start(maker: Arc<Maker>, order: Order) -> Self {
-        let (id, (mut sender, outcome)) = (GenerationId::random(order.catalog.snapshot()), oneshot::channel());
-        let runtime = tokio::runtime::Handle::current();
-        std::thread::spawn(move || {
-            let make = async {
-                let mut draft = maker.read(order).await?;
-                let unread = std::mem::take(&mut draft.unread);
-                Ok((maker.store(draft, id).await?, unread))
-            };
-            runtime.block_on(async {
-                tokio::select! {
-                    outcome = make => drop(sender.send(outcome)),
-                    () = sender.closed() => {}
-                }
-            });
-        });
-        Self { id, outcome }
-    }
-
-    fn poll(&mut self) -> Option<Result<(Stored, Unread), Error>> {
-        let outcome = self.outcome.try_recv();
-        assert!(!matches!(outcome, Err(oneshot::error::TryRecvError::Closed)), "making a part has panicked");
-        outcome.ok()
-    }
-}

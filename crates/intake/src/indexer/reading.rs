@@ -28,7 +28,7 @@ pub fn fingerprint(document: &[u8]) -> [u8; 16] {
     Sha256::digest(document).as_slice().as_chunks().0[0]
 }
 
-/// A PDF that was found unreadable is tried again only after a restart.
+/// A PDF that was found unreadable is tried again only when all documents are, as by `index`.
 pub async fn read(document: Vec<u8>, cache: Arc<Cache>, pdfs: Arc<Sandbox>) -> io::Result<Reading> {
     let (document, own_cache) = (Bytes::from(document), cache.clone());
     let is_pdf = pdf::may_be(&document);

@@ -221,23 +221,36 @@ async fn reach_beside_a_follower(goal: Goal) -> usize {
     let deleted = small.writer.delete(Name::new("case 2").unwrap()).await.unwrap().snapshot;
 
     let cached = || std::fs::read_dir(small.user.path("cache")).unwrap().map(|file| file.unwrap().path());
+    let cached = || cached().filter(|path| path.is_file());
     assert!(
         cached().map(|path| File::open(path).unwrap().set_modified(UNIX_EPOCH)).filter(Result::is_ok).count() >= 50
     );
 
     // Each time that the other has begun to read, the follower has a write to switch for.
-    let (shared, follower) = (small.clone(), tokio::sync::Mutex::new(follower));
+    let (shared, follower) = (small.clone(), Arc::new(tokio::sync::Mutex::new(follower)));
+    let (racer, (raced, mut races)) = (follower.clone(), tokio::sync::watch::channel(0));
     let mut other = small.indexer_ignoring("other cache", PURGING, move |listed| {
         let race = async {
             shared.put(format!("note {}", shared.writer.refresh().await.unwrap()), "note").await;
-            assert!(follower.lock().await.update(Goal::Following).await.unwrap().unwrap().blocks > 0);
+            assert!(racer.lock().await.update(Goal::Following).await.unwrap().unwrap().blocks > 0);
+            raced.send_modify(|count| *count += 1);
         };
         if listed.name == "case 1" {
             tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(race));
         }
         false
     });
-    assert!(other.reach(goal, None).await.unwrap().is_none());
+    let finish_its_job = async {
+        races.wait_for(|&count| count == 2).await.unwrap();
+        loop {
+            follower.lock().await.update(Goal::Following).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        outcome = other.reach(goal, None) => assert!(outcome.unwrap().is_none()),
+        () = finish_its_job => {}
+    }
     assert!(small.writer.steps().text_index().await.unwrap().is_made_since(deleted));
     assert_eq!(small.found("note").await.len(), 2);
     cached().filter(|path| path.metadata().unwrap().modified().unwrap() == UNIX_EPOCH).count()

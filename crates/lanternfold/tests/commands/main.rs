@@ -8,6 +8,7 @@ mod corrections;
 mod documents;
 mod exit_codes;
 mod folders;
+mod following;
 mod formats;
 mod importing;
 mod large_search;

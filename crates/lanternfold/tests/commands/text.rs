@@ -158,6 +158,10 @@ impl Small {
         self.library.plan.dir.join("admin.toml").to_str().unwrap().into()
     }
 
+    pub fn admins_client(&self) -> Client {
+        Client::open(&Profile::load(self.admin()).unwrap(), Options::forgetful()).unwrap()
+    }
+
     pub fn indexer(&self, cache: &str, purging: Duration) -> Indexer {
         self.indexer_ignoring(cache, purging, |_| false)
     }
@@ -168,10 +172,9 @@ impl Small {
         purging: Duration,
         ignores: impl Fn(&Listed) -> bool + Send + Sync + 'static,
     ) -> Indexer {
-        let admin = Client::open(&Profile::load(self.admin()).unwrap(), Options::forgetful()).unwrap();
         let pdfs = Arc::new(Sandbox::new(Vec::new(), 1));
         let settings = Settings { pdfs, at_once: 4, purging, ignores: Box::new(ignores) };
-        Indexer::new(admin, &self.user.path(cache), settings).unwrap()
+        Indexer::new(self.admins_client(), &self.user.path(cache), settings).unwrap()
     }
 
     pub async fn put(&self, name: String, text: &str) {
@@ -184,6 +187,10 @@ impl Small {
             .search_text(About::Words, SearchRequest { text: text.into(), ..SearchRequest::default() })
             .await;
         found.unwrap().page.documents.into_iter().map(|hit| hit.name).collect()
+    }
+
+    async fn parts_in_use(&self) -> Vec<u32> {
+        self.writer.steps().text_index().await.unwrap().generations.iter().map(|part| part.blocks).collect()
     }
 
     /// The blocks of each part, once those are all that the library holds. The librarian erases others after a switch.
@@ -217,13 +224,17 @@ async fn changes_go_into_a_recent_part_and_removed_words_leave_the_library_when_
     assert_eq!(small.found("c1w5 c2w5 c3w5").await, ["case 3"]);
 
     tokio::time::sleep(purging).await;
-    indexer.update(Goal::Following).await.unwrap();
+    // The main part is made beside the updates.
+    while small.parts_in_use().await[0] == main {
+        indexer.update(Goal::Following).await.unwrap();
+    }
     assert!(matches!(small.parts().await[..], [purged] if purged < main - 5));
     assert_eq!(small.found("eviction c1w5 c2w5").await, ["new"]);
-    assert_eq!(std::fs::read_dir(&cache).unwrap().count(), 50);
+    let texts = || std::fs::read_dir(&cache).unwrap().map(|it| it.unwrap().path()).filter(|path| path.is_file());
+    assert_eq!(texts().count(), 50);
 
     // A damaged cache costs a try, and no document.
-    let damaged = std::fs::read_dir(&cache).unwrap().next().unwrap().unwrap().path();
+    let damaged = texts().next().unwrap();
     std::fs::write(damaged, "damaged").unwrap();
     small.writer.delete(Name::new("case 4").unwrap()).await.unwrap();
     _ = indexer.update(Goal::Exact).await;

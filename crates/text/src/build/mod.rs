@@ -2,6 +2,7 @@
 
 mod blocks;
 mod citing;
+mod kept;
 mod postings;
 mod scratch;
 mod shelf;
@@ -40,6 +41,8 @@ pub struct Document {
     pub serial: u64,
     /// A hash of its name, serial, bytes and details.
     pub version: u64,
+    /// A hash of its serial and details, which tells from the listing alone whether it has changed.
+    pub row: u64,
     /// What the [`Source`] finds its text by.
     pub content: [u8; 32],
     /// Of its bytes, and of the copy of its text if it is a long PDF, as far as those have been read.
@@ -116,7 +119,7 @@ pub struct Contents {
 /// A document's number, a hash of its details, and itself without those and its record.
 type Entry = (u64, u32, Document);
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Collection {
     /// Of this part and those before it.
     totals: Totals,
@@ -125,7 +128,7 @@ struct Collection {
 }
 
 /// Sums over some documents.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Totals {
     documents: u64,
     with_words: u64,

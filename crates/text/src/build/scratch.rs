@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::convert::Infallible;
 use std::fs::File;
-use std::io::{self, BufWriter, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom};
 use std::marker::PhantomData;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -112,9 +112,13 @@ impl Scratch {
     ) -> io::Result<ReaderCursor<Shared>> {
         let mut writer = WriterBuilder::new().index_levels(INDEX_LEVELS).build(BufWriter::new(self.file()?));
         write(&mut writer)?;
-        let file = Shared { file: Arc::new(writer.into_inner()?.into_inner()?.into()), position: 0 };
-        Reader::new(file).and_then(Reader::into_cursor).map_err(io::Error::other)
+        cursor(writer.into_inner()?.into_inner()?)
     }
+}
+
+fn cursor(file: File) -> io::Result<ReaderCursor<Shared>> {
+    let file = Shared { file: Arc::new(file.into()), position: 0 };
+    Reader::new(file).and_then(Reader::into_cursor).map_err(io::Error::other)
 }
 
 impl<V: Serialize> Sorter<V> {
@@ -130,6 +134,16 @@ impl<V: Serialize> Sorter<V> {
 }
 
 impl<V: DeserializeOwned> Table<V> {
+    pub fn write(&self, to: &mut File) -> io::Result<()> {
+        let from = Shared { position: 0, ..self.0.get_ref().clone() };
+        io::copy(&mut BufReader::with_capacity(1 << 18, from), to).map(drop)
+    }
+
+    /// The inverse of [`Self::write`].
+    pub fn open(file: File) -> io::Result<Self> {
+        Ok(Self(cursor(file)?, PhantomData))
+    }
+
     /// Those whose keys begin so.
     pub fn under(&mut self, prefix: Vec<u8>) -> impl Iterator<Item = io::Result<V>> {
         let mut is_first = true;

@@ -1,0 +1,319 @@
+//! An indexer that follows a library while it is restarted, and while documents are purged.
+//!
+//! `SEEDS=0..20 scripts/test -E 'test(following::every_search)'` tries more stories.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::process::Stdio;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use lanternfold_client::search::{Hit, SearchRequest, TextPage};
+use lanternfold_client::{About, Client, Details, Fields, Generation, Name, Options, Profile};
+use lanternfold_intake::indexer::{Goal, Indexer, PURGING};
+use rand::prelude::*;
+
+use crate::text::Small;
+use crate::{Running, User, free_ports};
+
+const VOCABULARY: usize = 80;
+const PATIENCE: Duration = Duration::from_secs(240);
+
+async fn generations(client: &Client) -> Vec<Generation> {
+    client.steps().text_index().await.unwrap().generations.clone()
+}
+
+async fn search(client: &Client, text: &str) -> TextPage {
+    let query = SearchRequest { text: text.into(), ..SearchRequest::default() };
+    client.search_text(About::Words, query).await.unwrap()
+}
+
+/// Returns the names that a new indexer has looked at in its first update.
+async fn restart(small: &Small, cache: &str) -> (Indexer, Vec<String>) {
+    let names = Arc::new(Mutex::new(Vec::new()));
+    let shared = names.clone();
+    let mut indexer = small.indexer_ignoring(cache, PURGING, move |listed| {
+        shared.lock().unwrap().push(listed.name.to_owned());
+        false
+    });
+    indexer.update(Goal::Following).await.unwrap();
+    let names = names.lock().unwrap().clone();
+    (indexer, names)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_indexer_looks_only_at_what_has_changed_unless_what_it_kept_is_damaged() {
+    for large_from in [None, Some(0)] {
+        let (small, name) = (Small::start_with(large_from).await, |name| Name::new(name).unwrap());
+        // The follower has another folder than whoever made the first index.
+        small.indexer("first", PURGING).update(Goal::Exact).await.unwrap();
+        let main = generations(&small.writer).await[0];
+        let (mut indexer, _) = restart(&small, "cache").await;
+        small.put("early".into(), "eviction").await;
+        small.writer.delete(name("case 3")).await.unwrap();
+        indexer.update(Goal::Following).await.unwrap();
+        drop(indexer);
+
+        small.put("case 1".into(), "replaced").await;
+        small.put("late".into(), "eviction").await;
+        small.writer.delete(name("case 2")).await.unwrap();
+        let fields = Fields { custom: vec!["Matter: 7".into()], ..Fields::default() };
+        small.writer.describe(name("case 4"), Details::new(&fields).unwrap()).await.unwrap();
+        assert_eq!(restart(&small, "cache").await.1, ["case 1", "case 4", "early", "late"]);
+        let check = async || {
+            let page = search(&small.writer, "eviction c1w5 c2w5 c3w5 c4w5").await;
+            let names = BTreeSet::from_iter(page.page.documents.iter().map(|hit| hit.name.as_str()));
+            assert_eq!((names, page.page.total, page.unsearched), (["case 4", "early", "late"].into(), 3, 0));
+        };
+        check().await;
+        let (mut indexer, names) = restart(&small, "cache").await;
+        assert!(names.is_empty());
+        // This lets go of the recent part before the last.
+        indexer.update(Goal::Following).await.unwrap();
+        drop(indexer);
+        assert!(matches!(generations(&small.writer).await[..], [first, _] if first == main));
+
+        let table = small.user.path(&format!("cache/parts/{}-{}/documents", main.id.begun, main.id.nonce));
+        let mut bytes = fs::read(&table).unwrap();
+        bytes[100] ^= 1;
+        fs::write(&table, bytes).unwrap();
+        assert_eq!(restart(&small, "cache").await.1.len(), 50);
+        check().await;
+        assert!(!table.exists() && !generations(&small.writer).await.contains(&main));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_documents_are_published_while_purges_wait_for_a_main_part_and_the_second_does_not_delay_the_first() {
+    for large_from in [None, Some(0)] {
+        let (small, gate) = (Small::start_with(large_from).await, Arc::new(tokio::sync::Mutex::new(())));
+        let (shared, admin) = (gate.clone(), small.admins_client());
+        drop(restart(&small, "cache").await);
+        small.writer.delete(Name::new("case 2").unwrap()).await.unwrap();
+        let first = admin.admin().overtake_indexers().await.unwrap();
+        let closed = gate.lock().await;
+        let follower = |cache| {
+            let gate = shared.clone();
+            // Only a main part has this one.
+            small.indexer_ignoring(cache, PURGING, move |listed| {
+                while listed.name == "case 1" && gate.try_lock().is_err() {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+                false
+            })
+        };
+        let mut indexer = follower("cache");
+        indexer.update(Goal::Following).await.unwrap();
+        let job = generations(&admin).await[2];
+        assert_eq!((job.blocks, search(&admin, "c2w5").await.page.total), (0, 0));
+
+        small.writer.delete(Name::new("case 3").unwrap()).await.unwrap();
+        let second = admin.admin().overtake_indexers().await.unwrap();
+        small.put("new".into(), "eviction").await;
+        indexer.update(Goal::Following).await.unwrap();
+        assert_eq!(small.found("eviction c2w5 c3w5").await, ["new"]);
+
+        drop(closed);
+        let (mut mains, deadline) = (BTreeSet::new(), Instant::now() + PATIENCE);
+        while mains.is_empty() {
+            indexer.update(Goal::Following).await.unwrap();
+            let index = admin.steps().text_index().await.unwrap();
+            mains.extend(index.is_made_since(first).then(|| index.generations[0].id));
+            assert!(Instant::now() < deadline && !index.is_made_since(second));
+        }
+        assert_eq!(mains, [job.id].into());
+        // What it owes outlasts a restart, although the last switch is then its own.
+        drop(indexer);
+        let mut indexer = follower("cache");
+        while !admin.steps().text_index().await.unwrap().is_made_since(second) {
+            indexer.update(Goal::Following).await.unwrap();
+            assert_eq!(small.found("eviction c2w5 c3w5").await, ["new"]);
+            assert!(Instant::now() < deadline);
+        }
+        assert_eq!(fs::read_dir(small.user.path("cache/parts")).unwrap().count(), 2, "an earlier part is still kept");
+    }
+}
+
+/// A library of real processes, and what it should hold.
+struct Story {
+    indexer: Option<Running>,
+    /// A purge that is under way, and a snapshot that had its document.
+    purge: Option<(Running, u64)>,
+    user: User,
+    writer: Client,
+    is_large: bool,
+    dice: StdRng,
+    documents: BTreeMap<String, Modelled>,
+    texts: usize,
+}
+
+struct Modelled {
+    /// Those that are searched for, with which its text begins.
+    words: Vec<String>,
+    title: Option<String>,
+}
+
+impl Story {
+    async fn begin(seed: u64, is_large: bool) -> Self {
+        let (mut user, size) = (User::new(), if is_large { " --large-from 0" } else { "" });
+        let up = format!("--documents 0 --servers 10 --slot-bytes 8192 --settling-ms 0 --port {}{size}", free_ports());
+        user.up(&Vec::from_iter(up.split(' ')));
+        let writer = Client::open(&Profile::load(user.library("writer.toml")).unwrap(), Options::forgetful()).unwrap();
+        let (dice, documents) = (StdRng::seed_from_u64(seed), BTreeMap::new());
+        let mut story = Self { indexer: None, purge: None, user, writer, is_large, dice, documents, texts: 0 };
+        // With fewer words the whole index would be made anew at every update.
+        for _ in 0..60 {
+            story.put(None).await;
+        }
+        story.restart_indexer();
+        story
+    }
+
+    fn as_admin(&self, state: &str, words: &[&str]) -> Running {
+        let own = ["--profile", &self.user.library("admin.toml"), "--state", state];
+        Running(self.user.command(&[words, &own].concat()).stdout(Stdio::null()).spawn().unwrap())
+    }
+
+    fn restart_indexer(&mut self) {
+        if let Some(mut old) = self.indexer.take() {
+            assert!(old.0.try_wait().unwrap().is_none(), "the indexer has ended by itself");
+        }
+        self.indexer = Some(self.as_admin("indexer", &["index", "--follow"]));
+    }
+
+    fn any_name(&mut self) -> String {
+        self.documents.keys().choose(&mut self.dice).unwrap().clone()
+    }
+
+    async fn put(&mut self, name: Option<String>) {
+        self.texts += 1;
+        let name = name.unwrap_or(format!("case {}", self.texts));
+        let words = Vec::from_iter((0..3).map(|_| format!("term{}", self.dice.random_range(0..VOCABULARY))));
+        let text = words.join(" ") + &String::from_iter((0..900).map(|word| format!(" c{}w{word}", self.texts)));
+        self.writer.put(Name::new(&name).unwrap(), text).await.unwrap();
+        self.documents.insert(name.clone(), Modelled { words, title: None });
+        self.describe(name).await;
+    }
+
+    async fn describe(&mut self, name: String) {
+        let title = Some(format!("Matter {}", self.dice.random::<u32>()));
+        let details = Details::new(&Fields { title: title.clone(), ..Fields::default() }).unwrap();
+        self.writer.describe(Name::new(&name).unwrap(), details).await.unwrap();
+        self.documents.get_mut(&name).unwrap().title = title;
+    }
+
+    async fn step(&mut self) {
+        let name = self.any_name();
+        let before = self.documents[&name].words.clone();
+        match self.dice.random_range(0..10) {
+            0..2 => self.put(None).await,
+            2..4 => self.put(Some(name)).await,
+            4 => self.describe(name).await,
+            5..7 => {
+                self.writer.delete(Name::new(&name).unwrap()).await.unwrap();
+                self.documents.remove(&name);
+            }
+            _ => {
+                self.restart_indexer();
+                // So the next kill comes at any stage of its work.
+                tokio::time::sleep(Duration::from_millis(self.dice.random_range(0..600))).await;
+            }
+        }
+        self.compare(&before[0], false).await;
+    }
+
+    async fn begin_purge(&mut self) {
+        let (name, snapshot) = (self.any_name(), self.writer.refresh().await.unwrap());
+        self.purge = Some((self.as_admin("admin", &["purge", &name, "--leave-copies"]), snapshot));
+        let deadline = Instant::now() + PATIENCE;
+        while self.writer.get(&Name::new(&name).unwrap()).await.unwrap().bytes.is_some() {
+            assert!(Instant::now() < deadline, "the purge did not begin");
+        }
+        for word in self.documents.remove(&name).unwrap().words {
+            self.compare(&word, false).await;
+        }
+    }
+
+    async fn end_purge(&mut self) {
+        let (mut purge, snapshot) = self.purge.take().unwrap();
+        assert!(tokio::task::block_in_place(|| purge.0.wait()).unwrap().success());
+        assert!(self.writer.steps().text_index().await.unwrap().is_made_since(snapshot + 1));
+    }
+
+    /// Waits until the index says that it has everything, and then takes it at its word.
+    async fn catch_up(&mut self) {
+        let (written, deadline) = (self.writer.refresh().await.unwrap(), Instant::now() + PATIENCE);
+        self.put(None).await;
+        // A small library's follower would rest for a minute.
+        if !self.is_large {
+            self.restart_indexer();
+        }
+        while !matches!(search(&self.writer, "term0").await, TextPage { indexed: Some(at), unsearched: 0, .. } if at > written)
+        {
+            assert!(Instant::now() < deadline, "the indexer did not catch up");
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        for _ in 0..8 {
+            let name = self.any_name();
+            let words = self.documents[&name].words.clone();
+            self.compare(&words[2], true).await;
+            let hits = search(&self.writer, &format!("\"{} {}\"", words[0], words[1])).await.page.documents;
+            let sure = BTreeSet::from_iter(hits.iter().filter(|hit| hit.near.is_none()).map(|hit| &hit.name));
+            // One in a hundred may have the words apart.
+            let (least, most) = (|it: &[String]| it.windows(2).any(|run| run == &words[..2]), &words[..2]);
+            assert!(self.scan(least).is_subset(&sure), "a phrase of {name} is missed");
+            assert!(sure.is_subset(&self.scan(|it| most.iter().all(|word| it.contains(word)))));
+        }
+    }
+
+    fn scan(&self, matches: impl Fn(&[String]) -> bool) -> BTreeSet<&String> {
+        self.documents.iter().filter(|(_, document)| matches(&document.words)).map(|(name, _)| name).collect()
+    }
+
+    /// No result may be wrong, and no more may be missing than the search says.
+    async fn compare(&self, word: &String, is_up_to_date: bool) {
+        let TextPage { page, unsearched, .. } = search(&self.writer, word).await;
+        let (found, due) =
+            (BTreeSet::from_iter(page.documents.iter().map(|hit| &hit.name)), self.scan(|it| it.contains(word)));
+        let told = format!("{word}: found {found:?} of {due:?}, with {unsearched} unsearched");
+        assert!(found.is_subset(&due) && found.len() == page.documents.len() && page.next.is_none(), "{told}");
+        assert!(due.len() - found.len() <= unsearched, "{told}");
+        for Hit { name, details, .. } in &page.documents {
+            assert_eq!(details.title, self.documents[name].title, "{told}");
+        }
+        assert!(!is_up_to_date || (unsearched, page.total, page.cut_short) == (0, due.len(), false), "{told}");
+    }
+}
+
+async fn tell(usual: u64, is_large: bool) {
+    let chosen = std::env::var("SEEDS").unwrap_or(usual.to_string());
+    let ends = Vec::from_iter(chosen.split("..").map(|end| end.parse::<u64>().expect("SEEDS is a number, or a range")));
+    for seed in ends[0]..ends.get(1).copied().unwrap_or(ends[0] + 1) {
+        eprintln!("seed {seed}");
+        let mut story = Story::begin(seed, is_large).await;
+        story.catch_up().await;
+        for round in 0..4 {
+            let has_purge = round % 2 == 1;
+            if has_purge {
+                story.begin_purge().await;
+            }
+            for _ in 0..12 {
+                story.step().await;
+            }
+            if has_purge {
+                story.end_purge().await;
+            }
+            story.catch_up().await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_search_of_a_small_library_agrees_with_a_scan_through_writes_purges_and_kills() {
+    tell(1, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_search_of_a_large_library_agrees_with_a_scan_through_writes_purges_and_kills() {
+    tell(2, true).await;
+}
