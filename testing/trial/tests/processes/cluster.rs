@@ -9,7 +9,7 @@ use lanternfold_testbed::local::Plan;
 use crate::{TRIAL, turn};
 
 /// Runs commands that must all succeed, in an empty folder, with free ports from `$PORT` on. The trap ends what they start.
-fn shell(commands: &str) {
+pub fn shell(commands: &str) {
     let (_turn, home) = (turn(), tempfile::tempdir().unwrap());
     let port = Plan::new("", 0).on_free_ports().unwrap().port.unwrap();
     let path = format!("{}:{}", Path::new(TRIAL).parent().unwrap().display(), std::env::var("PATH").unwrap());

@@ -1,4 +1,4 @@
-//! A library as the run of ten million has it: large, with long documents and an index of noise.
+//! Libraries that begin with more than short generated documents.
 
 use lanternfold_history::{Action, Outcome};
 
@@ -19,4 +19,19 @@ fn long_reads_and_searches_of_a_generated_library_bring_its_bytes_while_it_is_wr
     let is_long = |op: &Operation| op.action == Action::GetLong && history.long.contains_key(&op.name);
     assert!(history.operations.iter().any(|op| is_long(op) && brought(op)));
     assert!(summary["waits_by"]["search"]["count"].as_u64() > Some(0));
+}
+
+#[test]
+fn what_an_export_brought_is_no_violation() {
+    cluster::shell(
+        r#"up() { lanternfold up --servers 10 --slot-bytes 8192 --no-indexer --port $PORT "$@" >out 2>&1 & UP=$!
+            until grep -qs '^ready' out; do kill -0 $UP; sleep 0.1; done; }
+        up --dir first --documents 5; lanternfold --profile first/admin.toml export folder; kill $UP; wait $UP; rm out
+        up --dir second --from folder
+        echo '{"at":0,"client":1,"op":"get","name":"doc-000003"}
+            {"at":0,"client":2,"op":"delete","name":"doc-000004"}' >trace
+        lanternfold-trial run --profile second/writer.toml --trace trace --readers 1 --history history >report
+        grep -q '"completed":2,.*"unexplained_reads":1' report; lanternfold-trial check --complete history
+        kill $UP; wait $UP"#,
+    );
 }
