@@ -56,8 +56,9 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [text-index](decisions/text-index.md) † | What is in the index's blocks, how well does it rank, and how does a device know which document a number means? |
 | [index-blocks](decisions/index-blocks.md) | Where does the index of the text lie, and how are 16 of its blocks fetched for less than one document costs? |
 | [following through purges](decisions/following-through-purges.md) | How are new documents found in seconds after a restart or during a purge, and what would a sweep take? |
-| [hands](decisions/hands.md) | How does a search get by with two passes over the index, and what did the design on paper forget? |
 | [making-ten-million](decisions/making-ten-million.md) | How does each host make its share of a test library of ten million in minutes, and what in it is real? |
+| [hands](decisions/hands.md) † | How does a search get by with two passes over the index, and what did the design on paper forget? |
+| [lists-of-runs](decisions/lists-of-runs.md) | How are phrases found in a smaller index, with no further round and no copy of the texts in records? |
 | [regions](decisions/regions.md) | How does a plain read come to scan documents alone, in a library that is already stored? |
 | [search](decisions/search.md) | How is a case found by its name, citation or docket number, on the reader's own device? |
 | [one-parser-of-citations](decisions/one-parser-of-citations.md) | Why does one parser read every citation, and which forms does it know? |

@@ -1,5 +1,7 @@
 # How a search gets by with two passes over the index
 
+[Lists of runs](lists-of-runs.md) later replaced the filters, in another way than the last section expects.
+
 Each of a search's 36 queries covered all blocks. At ten million texts the index is 180 GB, so one search would cost the servers 64 plain reads and send over 6 MB of queries (extrapolated from 80,000 texts).
 A design on paper had each stripe belong to two public parts, and each part get one query. We attacked it, timed its scan, and built what was left. The code says *hand*, since an index's *parts* are something else.
 [The protocol](../../docs/protocol.md#hands) has the exact account.

@@ -1,7 +1,7 @@
 # What is in the index of the text
 
 [Readings and serials](readings-and-serials.md) later changed how phrases are found, and how documents are numbered.
-[Searching without a listing](search-without-a-listing.md) sealed the index, and changed the example `layouts`.
+[Searching without a listing](search-without-a-listing.md) sealed the index, and changed the example `layouts`. [Lists of runs](lists-of-runs.md) replaced the filters.
 
 "ineffective assistance plea bargain" found nothing among 598 opinions, and a caseworker who cannot find a case here asks a site that is not private.
 [A search can fetch 16 blocks of 64 KiB](index-blocks.md), whatever is typed. This entry is about what goes into them. The target was that 90% of the first ten results agree with plain BM25

@@ -9,7 +9,7 @@ use std::time::Duration;
 use lanternfold_protocol::catalog::{Listing, Tally, TextIndex};
 use lanternfold_protocol::keyring::CollectionId;
 
-use crate::search::{About, RANKING, SearchRequest, Subject, TextPage, TextSearch};
+use crate::search::{About, RANKING, SearchRequest, Subject, TextPage, TextSearch, is_searchable};
 use crate::{Blocks, Client, Delivery, Error, FixedDelay, Hint, Outage, Wanted};
 
 /// Several times what one core needs for the worst words (journal/decisions/text-index.md).
@@ -57,7 +57,7 @@ impl Client {
         // Step 2: learn the header of the index, and the listing if that has no records. Step 1 was the indexer's.
         let index = self.text_index().await?;
         let nothing = Fetched::Nothing(self.steps().seen_snapshot().unwrap_or_default());
-        if !index.exists() {
+        if !is_searchable(&index) {
             return Ok(nothing);
         }
         let (is_by_name, collection) = (matches!(about, About::Names), self.scope());
@@ -143,8 +143,11 @@ impl TextDelivery {
 
     /// A pause, beginning now, that is long enough for [`Self::open`].
     pub fn delay(&self) -> FixedDelay {
-        let Fetched::Lists(_, delivery, documents, _) = &self.0 else { return FixedDelay::of(RANKING) };
-        FixedDelay::for_own_work(&[delivery], RANKING + RANKING_A_DOCUMENT * *documents)
+        let Fetched::Lists(search, delivery, documents, _) = &self.0 else { return FixedDelay::of(RANKING) };
+        // A few long texts can fill a block with runs.
+        let blocks = search.index().generations.iter().fold(0, |sum, part| part.blocks.saturating_add(sum));
+        let of_runs = RANKING * blocks.min(TextIndex::BLOCKS_IN_A_SEARCH as u32) / 2;
+        FixedDelay::for_own_work(&[delivery], RANKING + of_runs + RANKING_A_DOCUMENT * *documents)
     }
 
     /// Decodes, verifies and ranks on this thread. Nothing hides how long that takes.

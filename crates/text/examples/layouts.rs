@@ -33,7 +33,7 @@ const RARE_WORDS: f64 = 20e6;
 const COSTLY: &str =
     "\"court held\" state federal evidence district appeal claim right rule judgment question order fact";
 
-/// A [`Text`] as it is serialised, without citations: words, pairs, two absent things, a print, stems, pairs and no mentions.
+/// A [`Text`] as it is serialised, without citations: words, runs, two absent things, a print, stems, runs and no mentions.
 type Raw = (u32, u32, bool, bool, u32, Bytes, Bytes, u8);
 
 /// Each stem's term and count, ascending.

@@ -1,6 +1,6 @@
 //! Indexes a folder of texts in memory, and answers each line of standard input. `bench/text-quality` runs it.
 //!
-//! `ranked FOLDER [SCORE_BITS BITS_PER_PAIR]` prints a line of JSON about the index, and then one for each question.
+//! `ranked FOLDER [SCORE_BITS]` prints a line of JSON about the index, and then one for each question.
 //! `ranked FOLDER --stems` prints each document's stems instead.
 
 #[path = "../tests/support/mod.rs"]
@@ -27,19 +27,19 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         return Ok(());
     }
 
-    let (mut builder, mut index, mut pairs) = (builder(Scratch::MEMORY, false), Index::default(), 0);
+    let (mut builder, mut index, mut runs) = (builder(Scratch::MEMORY, false), Index::default(), 0);
     for ((name, text), serial) in files.iter().zip(0..) {
         let (case, extent) = (Case { name: name.clone(), ..Case::default() }, Text::new(text).extent().clone());
-        pairs += extent.pairs;
+        runs += extent.runs;
         builder.add(&mut [], &Document { case, serial, extent: Some(extent), ..Document::default() })?;
     }
     let usual = builder.layout(BLOCK_BYTES);
     let layout = match &arguments[1..] {
-        [score, pair] => Layout { score_bits: score.parse()?, bits_per_pair: pair.parse()?, ..usual },
+        [score] => Layout { score_bits: score.parse()?, ..usual },
         _ => usual,
     };
     index.add_part(builder, layout, &Texts(|document: &Document| Text::new(&files[&document.case.name])));
-    println!("{}", json!({"documents": files.len(), "blocks": index.parts[0].len(), "pairs": pairs}));
+    println!("{}", json!({"documents": files.len(), "blocks": index.parts[0].len(), "runs": runs}));
 
     let names: Vec<&str> = files.keys().map(String::as_str).collect();
     for typed in std::io::stdin().lines() {

@@ -1,5 +1,6 @@
 //! A search for what cites a case, on shelves that may have been built without knowing it.
 
+use foldhash::HashSet;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -7,10 +8,10 @@ use crate::cases::Case;
 use crate::hashes::Term;
 use crate::header::{EVERYBODY, Keys, Shelf, Unreadable};
 use crate::mentions::Caption;
-use crate::pairs;
 use crate::plan::SearchPlan;
 use crate::question::{Kind, Need, Question};
 use crate::rank::{Pages, Ranking};
+use crate::runs::{self, Run};
 
 /// Of the ways to shorten a title, so many are looked for.
 const MOST_CAPTIONS: usize = 16;
@@ -22,8 +23,7 @@ pub struct Strangers {
     pub cases: Vec<Stranger>,
     /// There was room for them all.
     pub is_whole: bool,
-    /// Each one's, with its year. They are stored after the other fields.
-    #[serde(skip)]
+    /// Each one's, with its year.
     pub titles: Vec<(String, Option<u16>)>,
 }
 
@@ -77,16 +77,17 @@ impl SearchPlan {
         let captions = Caption::all_of(title).into_iter().rev().unique().take(MOST_CAPTIONS);
         let named = captions.filter_map(|caption| Some(Kind::Perhaps(Term::naming(caption.words(), year?))));
         for kind in of_citations.chain(named).collect_vec() {
-            let page_of = |shelf: &Shelf| match kind {
-                Kind::Parties(citation) => Some(shelf.page_of_pair(citation.with_party(""))),
-                _ => Some(*shelf.pages_of_term(kind.term()?).start()),
+            let pages_of = |shelf: &Shelf| match kind {
+                _ if !is_unaware(shelf) => Vec::new(),
+                Kind::Parties(_) => kind.pages(shelf).take(room + 1).collect(),
+                _ => kind.pages(shelf).take(1).collect(),
             };
-            let pages = self.shelves.iter().map(|shelf| page_of(shelf).filter(|_| is_unaware(shelf))).collect_vec();
-            if self.make_room(pages.iter().enumerate().filter_map(|(at, page)| Some((at, (*page)?))), room) {
-                let need = Need { kind, label: String::new(), weight: 1, marks: 0, compound: None };
-                self.needs.push((need, pages.into_iter().map(Vec::from_iter).collect()));
+            let pages = self.shelves.iter().map(pages_of).collect_vec();
+            if self.make_room(&pages, room) {
+                self.needs.push((Need { kind, label: String::new(), weight: 1, marks: 0, compound: None }, pages));
             } else if let Kind::Parties(citation) = kind {
-                self.uncompared.extend(pages.iter().positions(Option::is_some).map(|at| (Kind::Word(citation), at)));
+                self.uncompared
+                    .extend(pages.iter().positions(|it| !it.is_empty()).map(|at| (Kind::Word(citation), at)));
                 self.misses_citers = true;
             }
         }
@@ -94,18 +95,19 @@ impl SearchPlan {
 
     /// Whether a document in this list of a shelf gives the case's citation only with parties that are not the case's,
     /// or may do so for all that the blocks show.
-    pub(crate) fn has_other_parties(&self, list: Kind, at: usize, pages: &Pages) -> impl Fn(u64) -> bool + Copy {
-        let asked = self.needs.iter().find_map(|(need, wanted)| match need.kind {
-            Kind::Parties(citation) if list == Kind::Word(citation) => Some((citation, &pages[wanted[at].first()?])),
-            _ => None,
-        });
-        let is_uncompared = self.uncompared.contains(&(list, at));
-        move |number| {
-            let Some((citation, page)) = asked else { return is_uncompared };
-            let filter = self.shelves[at].filter(page, number);
-            let has = |word| pairs::may_hold(filter, citation.with_party(word), number, false);
-            is_uncompared || has("") && !self.parties.iter().any(|word| has(word))
+    pub(crate) fn has_other_parties(&self, list: Kind, at: usize, pages: &Pages) -> impl Fn(u64) -> bool + use<> {
+        let (mut with_parties, mut with_ours) = (HashSet::default(), HashSet::default());
+        for (need, wanted) in &self.needs {
+            let Kind::Parties(citation) = need.kind else { continue };
+            let (run, wanted) = (Run::parties(citation), wanted[at].iter().filter(|_| list == Kind::Word(citation)));
+            let ours = HashSet::from_iter(self.parties.iter().map(|word| run.and(Run::of(word)).key()));
+            for entry in wanted.flat_map(|page| runs::read(&pages[page], run.keys())) {
+                with_parties.insert(entry.document);
+                with_ours.extend(ours.contains(&entry.key).then_some(entry.document));
+            }
         }
+        let is_uncompared = self.uncompared.contains(&(list, at));
+        move |number| is_uncompared || with_parties.contains(&number) && !with_ours.contains(&number)
     }
 
     /// As [`Self::rank`], for a reader who knows the cited document's `serial` and present details. If the index was made
@@ -140,6 +142,6 @@ impl SearchPlan {
         let (mut plan, citing) = (self.clone(), Term::citing(collection, &case.name));
         plan.needs.retain(|(need, _)| need.kind == Kind::Word(citing));
         plan.needs.iter_mut().for_each(|(need, _)| need.kind = Kind::Word(citing.described(case.print())));
-        Ok(self.shelves.iter().any(|shelf| !shelf.has_prints) || !plan.rank(blocks, keys)?.found.is_empty())
+        Ok(!plan.rank(blocks, keys)?.found.is_empty())
     }
 }

@@ -57,12 +57,6 @@ impl Term {
         Self(self.0 ^ u64::from(print >> 8 | 1))
     }
 
-    /// For a [`Self::citation`], a pair of each document that never gives it without parties. The `word` is one of
-    /// theirs, or empty. All lie in the page of the empty one.
-    pub fn with_party(self, word: &str) -> u32 {
-        Run(self.0).and(Run::of(word)).hash()
-    }
-
     /// The documents whose names or details give this key.
     pub fn label(key: &str) -> Self {
         Self::of("@", key)
@@ -91,37 +85,6 @@ impl Term {
 
 const FNV_BASIS: u32 = 0x811c_9dc5;
 
-/// Some words in a row, while they are hashed.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Run(u64);
-
-impl Run {
-    /// The index has every run of two words or more, up to so many.
-    pub const MOST_WORDS: usize = 4;
-
-    pub fn of(word: &str) -> Self {
-        Self(Term::stem(word).0)
-    }
-
-    /// A number, as that of a section.
-    pub fn section(number: &str) -> Self {
-        Self::of("§").and(Self::of(number))
-    }
-
-    pub fn and(self, next: Self) -> Self {
-        Self(self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29) ^ next.0)
-    }
-
-    pub fn hash(self) -> u32 {
-        mix(self.0 as u32 ^ mix((self.0 >> 32) as u32))
-    }
-}
-
-/// What the former format has in place of runs: the stems of two uncommon words, and of up to eight common ones between.
-pub fn former_pair(stems: &[String]) -> Option<u32> {
-    (stems.len() <= 10).then(|| hash(FNV_BASIS, stems.iter().flat_map(|stem| stem.bytes().chain(*b" "))))
-}
-
 pub fn print(bytes: &[u8]) -> u32 {
     hash(FNV_BASIS, bytes.iter().copied())
 }
@@ -144,12 +107,12 @@ pub fn mix(mut value: u32) -> u32 {
 
 /// A permutation of the numbers below `count`, which parts neighbours as if by chance.
 pub fn shuffle(number: u32, count: u32) -> u32 {
-    let bits = count.ilog2() + 1;
-    // Each step permutes the numbers of so many bits, and so leads back below `count`.
-    let step = |number: u32| {
-        let number = number.wrapping_add(1).wrapping_mul(0x9e37_79b1) & u32::MAX >> (u32::BITS - bits);
-        number ^ number >> bits.div_ceil(2)
+    let half = (count.ilog2() + 1).div_ceil(2);
+    // Each round of Feistel's permutes the numbers of twice so many bits, and so the walk leads back below `count`.
+    let round = |number: u32, round: u32| {
+        let (high, low) = (number >> half, number & ((1 << half) - 1));
+        low << half | high ^ mix(low << 8 | round) >> (u32::BITS - half)
     };
-    let walk = std::iter::successors(Some(number), |&number| Some(step(step(step(number)))));
+    let walk = std::iter::successors(Some(number), |&number| Some((1..=4).fold(number, round)));
     walk.skip(1).find(|&number| number < count).expect("the walk has no end")
 }

@@ -6,12 +6,16 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::FORMAT;
 use crate::citers::Strangers;
 use crate::hashes::{Term, shuffle};
-use crate::{FORMAT, FORMAT_IF_DEALT, FORMER_FORMAT};
+use crate::runs::{Fences, Run};
 
 /// The collection that every reader may search.
 pub const EVERYBODY: u16 = 0;
+
+/// Earlier programs wrote these. No search reads them, and an indexer makes such an index anew.
+const EARLIER_FORMATS: Range<u8> = 7..FORMAT;
 
 /// The keys of some collections.
 pub trait Keys: Sync {
@@ -43,16 +47,10 @@ pub struct Header {
     pub has_outdated: bool,
     /// The main part, and then those that bring it up to date.
     pub parts: Vec<Part>,
-    /// In a large library, that snapshot's tally of writes: since when, and how many. It is stored after the other fields.
-    #[serde(skip)]
+    /// In a large library, that snapshot's tally of writes: since when, and how many.
     pub tally: Option<(u64, u32)>,
-    /// The indexer has read all of those documents that were written by this snapshot. It is stored last, and only if it is
-    /// an earlier one. Being one number, it cannot pass for a tally.
-    #[serde(skip)]
+    /// The indexer has read all of those documents that were written by this snapshot.
     pub read: u64,
-    /// Whether it is of the format before this one, which knows less of phrases and of names.
-    #[serde(skip)]
-    pub is_former: bool,
 }
 
 /// Blocks that were built together.
@@ -61,8 +59,9 @@ pub struct Part {
     pub(crate) salt: u64,
     /// Where the sealed descriptions of all its shelves are.
     pub directory: Directory,
-    /// Whether any of those is [dealt](crate::Layout::dealt_from). The header's format tells it, since only a main part's can be.
-    #[serde(skip)]
+    /// How many of its bytes are the fences between pages of runs, which a reader goes through far more quickly than the rest.
+    pub fence_bytes: u32,
+    /// Whether any of its shelves is [dealt](crate::Layout::dealt_from).
     pub(crate) is_dealt: bool,
 }
 
@@ -75,7 +74,7 @@ pub enum Directory {
     InBlocks(u32, Range<u32>),
 }
 
-/// One collection's share of a part: pages of records, then of lists, then of pairs.
+/// One collection's share of a part: pages of records, then of lists, then of runs.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Shelf {
     /// Whose it is.
@@ -85,26 +84,10 @@ pub struct Shelf {
     pub(crate) part: usize,
     #[serde(skip)]
     pub(crate) salt: u64,
-    /// See [`Header::is_former`].
-    #[serde(skip)]
-    pub is_former: bool,
-    /// Those of its documents, if it has records and its part is small. They are stored after the other fields.
-    #[serde(skip)]
+    /// Those of its documents, if it has records and its part is small.
     pub(crate) serials: Vec<u64>,
-    /// And these after those.
-    #[serde(skip)]
     pub(crate) strangers: Strangers,
-    /// Whether it has the lists of [`Term::described`]. Those that do end with their strangers' titles.
-    #[serde(skip)]
-    pub(crate) has_prints: bool,
-    /// Whether a sign of no width parts its words. Those where none does end with a [`crate::READING`].
-    #[serde(skip)]
-    pub parts_at_unseen: bool,
-    /// Whether sums of money have lists of their own.
-    #[serde(skip)]
-    pub has_sums: bool,
-    /// How many of its pages are [dealt](crate::Layout::dealt_from): all after the records, or none. If any are, it is stored last.
-    #[serde(skip)]
+    /// How many of its pages are [dealt](crate::Layout::dealt_from): all after the records, or none.
     pub(crate) dealt: u32,
     /// How many of the collection's documents have words, in this part and those before it.
     pub(crate) with_words: u32,
@@ -124,11 +107,8 @@ pub struct Shelf {
     /// For each page of lists but the first, how many cells after the start of the page before it begins. With 0, it
     /// goes on with the long lists of that cell.
     pub(crate) steps: Vec<u32>,
-    pub(crate) pair_pages: u32,
-    /// Each page of pairs is a row of filters of this many bytes, for one range of documents each.
-    pub(crate) filter_bytes: usize,
-    /// The number at which each of those ranges but the first begins.
-    pub(crate) filters: Vec<u64>,
+    /// Between its pages of runs.
+    pub(crate) fences: Fences,
     /// Where there are records, documents are numbered in this order.
     pub courts: Vec<Court>,
 }
@@ -170,11 +150,7 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
-    Ok(take(bytes)?.0)
-}
-
-fn take<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Unreadable> {
-    postcard::take_from_bytes(bytes).map_err(|_| Unreadable::Format)
+    postcard::from_bytes(bytes).map_err(|_| Unreadable::Format)
 }
 
 impl Header {
@@ -183,23 +159,19 @@ impl Header {
 
     /// A format's number, and then the fields in postcard, sealed for everybody.
     pub fn seal(&self, keys: &dyn Keys) -> Result<Vec<u8>, Unreadable> {
-        let read = (self.read < self.snapshot).then(|| encode(&self.read));
-        let plain = [Some(encode(self)), self.tally.as_ref().map(encode), read].map(Option::unwrap_or_default).concat();
-        let format = if self.is_dealt() { FORMAT_IF_DEALT } else { FORMAT };
-        Ok([vec![format], Sealed::Header.seal(keys, EVERYBODY, &plain)?].concat())
+        Ok([vec![FORMAT], Sealed::Header.seal(keys, EVERYBODY, &encode(self))?].concat())
     }
 
     /// Reads what [`Self::seal`] wrote.
     pub fn open(bytes: &[u8], keys: &dyn Keys) -> Result<Self, Unreadable> {
-        let is_known = |(format, _): &(&u8, _)| [FORMAT, FORMAT_IF_DEALT, FORMER_FORMAT].contains(format);
-        let (&format, sealed) = bytes.split_first().filter(is_known).ok_or(Unreadable::Format)?;
-        let plain = Sealed::Header.open(keys, EVERYBODY, sealed)?;
-        let (header, rest) = take::<Self>(&plain)?;
-        let (tally, rest) = take(rest).map_or((None, rest), |(tally, rest)| (Some(tally), rest));
-        let read = decode(rest).unwrap_or(header.snapshot);
-        let mut header = Self { is_former: format == FORMER_FORMAT, tally, read, ..header };
-        header.parts.iter_mut().take(1).for_each(|main| main.is_dealt = format == FORMAT_IF_DEALT);
+        let sealed = bytes.strip_prefix(&[FORMAT]).ok_or(Unreadable::Format)?;
+        let header: Self = decode(&Sealed::Header.open(keys, EVERYBODY, sealed)?)?;
         (1..=Self::MOST_PARTS).contains(&header.parts.len()).then_some(header).ok_or(Unreadable::Format)
+    }
+
+    /// Whether an earlier program sealed it. To a search, the library then has no index yet.
+    pub fn is_of_an_earlier_format(bytes: &[u8]) -> bool {
+        bytes.first().is_some_and(|format| EARLIER_FORMATS.contains(format))
     }
 
     /// Whether a search must ask for its lists by hands. Every reader can see that.
@@ -214,25 +186,8 @@ impl Header {
             let directory = Sealed::Directory { salt }.open(keys, EVERYBODY, directory)?;
             let all: Vec<(u16, &[u8])> = postcard::from_bytes(&directory).map_err(|_| Unreadable::Format)?;
             for (collection, sealed) in all.into_iter().filter(|it| [EVERYBODY, chosen].contains(&it.0)).take(2) {
-                let (plain, is_former) = (Sealed::Shelf { salt }.open(keys, collection, sealed)?, self.is_former);
-                let (shelf, rest) = take(&plain)?;
-                let ((serials, strangers), rest) = if is_former { Default::default() } else { take(rest)? };
-                let has_prints = !rest.is_empty();
-                let (titles, reading) = if has_prints { take(rest)? } else { Default::default() };
-                let (strangers, parts_at_unseen) = (Strangers { titles, ..strangers }, reading.is_empty());
-                shelves.push(Shelf {
-                    collection,
-                    part,
-                    salt,
-                    is_former,
-                    serials,
-                    strangers,
-                    has_prints,
-                    parts_at_unseen,
-                    has_sums: reading.first() >= Some(&crate::READING_OF_SUMS),
-                    dealt: reading.get(1..).filter(|rest| !rest.is_empty()).map_or(Ok(0), decode)?,
-                    ..shelf
-                });
+                let shelf = decode(&Sealed::Shelf { salt }.open(keys, collection, sealed)?)?;
+                shelves.push(Shelf { collection, part, salt, ..shelf });
             }
         }
         Ok(shelves)
@@ -259,14 +214,11 @@ impl Shelf {
         self.records.len() as u32 + before.min(last)..=self.records.len() as u32 + last
     }
 
-    pub(crate) fn page_of_pair(&self, pair: u32) -> u32 {
-        ((self.records.len() + self.steps.len() + 1) as u32).saturating_add(crate::pairs::page(pair, self.pair_pages))
-    }
-
-    /// The filter in a page of pairs that speaks for a document.
-    pub(crate) fn filter<'a>(&self, page: &'a [u8], number: u64) -> &'a [u8] {
-        let at = self.filters.partition_point(|&first| first <= number);
-        page.chunks(self.filter_bytes.max(1)).nth(at).unwrap_or_default()
+    /// Likewise those of a run, which follow no order of merit.
+    pub(crate) fn pages_of_run(&self, run: Run) -> RangeInclusive<u32> {
+        let (before, (first, last)) =
+            (self.records.len() + self.steps.len() + 1, self.fences.pages(run.keys()).into_inner());
+        before as u32 + first..=before as u32 + last
     }
 
     /// The page of a document's record, and which of that page's it is.

@@ -11,6 +11,7 @@
 #![warn(missing_docs)]
 
 mod asides;
+mod bits;
 mod build;
 mod cases;
 mod citations;
@@ -23,16 +24,17 @@ mod folding;
 mod garbled;
 mod hashes;
 mod header;
+mod holders;
 mod lists;
 mod mentions;
 mod pages;
-mod pairs;
 mod phrase;
 mod plan;
 mod question;
 mod rank;
 mod readings;
 mod records;
+mod runs;
 mod statutes;
 mod sums;
 mod text;
@@ -56,15 +58,9 @@ pub use text::{Extent, Text};
 pub use words::without_unseen;
 
 /// Changes with anything after which a reader would misread the blocks, the stemmer too.
-pub const FORMAT: u8 = 8;
+pub const FORMAT: u8 = 10;
 /// Rises with that, and whenever files are read or cut into words otherwise. An indexer then reads them all anew.
-pub const READING: u8 = 10;
-/// The first that gave sums of money their lists.
-const READING_OF_SUMS: u8 = 10;
-/// Takes the place of [`FORMAT`] if some shelf is [dealt](Layout::dealt_from).
-const FORMAT_IF_DEALT: u8 = 9;
-/// An index of this format is still searched, until an indexer has made it anew.
-const FORMER_FORMAT: u8 = 7;
+pub const READING: u8 = 11;
 
 /// The stems of a document's words in order, which is what a reference ranking should be given.
 pub fn stems(text: &str) -> Vec<String> {

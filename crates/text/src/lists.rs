@@ -9,6 +9,7 @@ use std::borrow::Cow;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::bits::{BitReader, BitWriter};
 use crate::hashes::Term;
 
 /// A list that is too long for its room has its scores cut to this, before it loses any document.
@@ -129,8 +130,8 @@ fn write(listed: &[Posting], rest: &Waiting, score_bits: u8) -> Vec<u8> {
         let gap = posting.document - next;
         (0..gap >> rice).for_each(|_| bits.push(0, 1));
         bits.push(1, 1);
-        bits.push(gap as u32 & ((1 << rice) - 1), rice);
-        bits.push(u32::from(posting.score - least_score) >> dropped, span_bits - dropped);
+        bits.push(gap & ((1 << rice) - 1), rice);
+        bits.push(u64::from(posting.score - least_score) >> dropped, span_bits - dropped);
         next = posting.document + 1;
     }
     let bits = bits.finish();
@@ -170,7 +171,7 @@ impl<'a> List<'a> {
         let Heading { least_score, score_bits, widths, .. } = self.heading;
         let (rice, score_bits, step) =
             (u32::from(widths & 31), u32::from(score_bits.min(8)), f64::from(1 << (widths >> 5)));
-        let (mut bits, mut next) = (BitReader { bytes: self.bits, held: 0, count: 0 }, 0);
+        let (mut bits, mut next) = (BitReader::new(self.bits), 0);
         std::iter::from_fn(move || {
             let mut high = 0;
             while bits.take(1)? == 0 {
@@ -181,49 +182,6 @@ impl<'a> List<'a> {
             let score = (f64::from(least_score) + (bits.take(score_bits)? as f64 + 0.5) * step) / 256.0;
             Some((document, score))
         })
-    }
-}
-
-#[derive(Default)]
-struct BitWriter {
-    bytes: Vec<u8>,
-    held: u64,
-    count: u32,
-}
-
-impl BitWriter {
-    fn push(&mut self, value: u32, width: u32) {
-        self.held |= u64::from(value) << self.count;
-        self.count += width;
-        while self.count >= 8 {
-            self.bytes.push(self.held as u8);
-            self.held >>= 8;
-            self.count -= 8;
-        }
-    }
-
-    fn finish(mut self) -> Vec<u8> {
-        self.push(0, 7);
-        self.bytes
-    }
-}
-
-struct BitReader<'a> {
-    bytes: &'a [u8],
-    held: u64,
-    count: u32,
-}
-
-impl BitReader<'_> {
-    fn take(&mut self, width: u32) -> Option<u64> {
-        while self.count < width {
-            self.held |= u64::from(*self.bytes.split_off_first()?) << self.count;
-            self.count += 8;
-        }
-        let value = self.held & ((1 << width) - 1);
-        self.held >>= width;
-        self.count -= width;
-        Some(value)
     }
 }
 

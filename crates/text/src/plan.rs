@@ -1,12 +1,16 @@
 //! Chooses the blocks for a question.
 
 use std::hint::black_box;
+use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 
 use crate::hashes::Term;
 use crate::header::Shelf;
 use crate::question::{Kind, MOST_NEEDS, Need, Question};
+
+/// A run that lies in no more of a shelf's pages gets them all at once.
+const FEW_PAGES: usize = 2;
 
 /// Where a block lies.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,25 +55,8 @@ pub struct SearchPlan {
 impl SearchPlan {
     /// With at most `room` blocks. All but a few microseconds of its work are the same for any question.
     pub fn new(shelves: Vec<Shelf>, question: &Question, room: usize) -> Self {
-        let is_former = shelves.iter().any(|shelf| shelf.is_former);
-        let parts_at_unseen = shelves.iter().any(|shelf| shelf.parts_at_unseen);
-        let lacks_sums = shelves.iter().any(|shelf| !shelf.has_sums);
-        let asked = question.parted_needs.as_ref().filter(|_| parts_at_unseen);
-        let asked = asked.or(question.needs_without_sums.as_ref().filter(|_| lacks_sums)).unwrap_or(&question.needs);
-        let untold = asked.iter().filter(|need| is_former && need.kind == Kind::FormerPair(None));
-        // Its digits alone do not show that a document has a sum.
-        let doubts_phrase = untold.clone().any(|need| need.compound.is_none()) || lacks_sums && question.quotes_a_sum;
-        let bare_sums = asked.iter().filter(|need| need.label.starts_with(crate::sums::CURRENCIES));
-        let in_format = |need: &Need| Some(Need { kind: need.kind.in_format(is_former)?, ..need.clone() });
-        let wanted = asked.iter().filter_map(in_format).collect_vec();
-        let pages_of = |kind: Kind| {
-            let pages = |shelf: &Shelf| {
-                let of_list = black_box(shelf.pages_of_term(kind.term().unwrap_or(Term(0))));
-                if let Kind::Pair(pair) = kind { shelf.page_of_pair(pair)..=shelf.page_of_pair(pair) } else { of_list }
-            };
-            shelves.iter().map(pages).collect_vec()
-        };
-        let kinds = wanted.iter().map(|need| need.kind).pad_using(MOST_NEEDS, |at| Kind::Pair(at as u32));
+        let pages_of = |kind: Kind| shelves.iter().map(|shelf| kind.pages(shelf)).collect_vec();
+        let kinds = question.needs.iter().map(|need| need.kind).pad_using(MOST_NEEDS, |_| Kind::Word(Term(0)));
         let mut all_pages = black_box(kinds.take(MOST_NEEDS).map(pages_of).collect_vec()).into_iter();
 
         let (not_understood, mut unread) = (question.not_understood.clone(), Vec::new());
@@ -80,8 +67,8 @@ impl SearchPlan {
             left_out,
             is_partial,
             not_understood,
-            doubts_phrase,
-            doubted: untold.chain(bare_sums).filter_map(|need| need.compound).collect(),
+            doubts_phrase: false,
+            doubted: Vec::new(),
             outdated_lists,
             misses_citers,
             parties,
@@ -89,34 +76,49 @@ impl SearchPlan {
             given,
             needs,
         };
-        for need in &wanted {
-            let pages = all_pages.next();
-            match pages.filter(|pages| plan.make_room(pages.iter().map(|it| *it.start()).enumerate(), room)) {
-                Some(mut pages) => {
-                    plan.needs.push((need.clone(), pages.iter_mut().map(|it| it.take(1).collect()).collect()));
-                    unread.push(pages);
+        for need in &question.needs {
+            let split =
+                |all: Vec<_>| all.into_iter().map(|pages| need.kind.at_once(pages)).unzip::<_, _, Vec<_>, Vec<_>>();
+            match all_pages.next().map(split).filter(|(first, _)| plan.make_room(first, room)) {
+                Some((first, rest)) => {
+                    plan.needs.push((need.clone(), first));
+                    unread.push(rest);
                 }
                 None => plan.leave_out(need),
             }
         }
-        plan.is_partial = plan.needs.len() < wanted.len();
+        plan.is_partial = plan.needs.len() < question.needs.len();
         if let Some((rest, is_in_a_phrase)) = &question.rest {
             plan.left_out.push(rest.clone());
             plan.doubts_phrase |= is_in_a_phrase;
         }
 
-        // The blocks that are left go to the long lists in turn, and to those of words such as `the` last.
+        // The blocks that are left go to the runs that they can complete, since only a whole one misses no match.
+        let is_run = |(need, _): &(Need, _)| matches!(need.kind, Kind::Run(_));
+        let runs = plan.needs.iter().positions(is_run).cartesian_product(0..plan.shelves.len());
+        for (need, shelf) in runs.sorted_by_key(|&(need, shelf)| unread[need][shelf].size_hint().0) {
+            if plan.make_room_on(unread[need][shelf].clone().take(room + 1).map(|page| (shelf, page)), room) {
+                plan.needs[need].1[shelf].extend(unread[need][shelf].by_ref().take(room + 1));
+            }
+        }
+        // Then to the long lists and runs in turn, and to those of words such as `the` last.
         // A compound reads on in one list, unless another does: the time for ranking allows for each block once.
-        let leaders = plan.needs.iter().enumerate().filter(|(_, (need, _))| need.compound.is_some());
+        let leaders =
+            plan.needs.iter().enumerate().filter(|(_, it)| it.0.compound.is_some() && it.0.kind.term().is_some());
         let leaders = leaders.unique_by(|(_, (need, _))| need.compound).unique_by(|(_, (need, _))| need.kind.term());
         let leaders = leaders.map(|(at, _)| at).collect_vec();
+        let reads_on = |(at, it): (usize, &(Need, _))| {
+            is_run(it) || it.0.kind.term().is_some() && (it.0.compound.is_none() || leaders.contains(&at))
+        };
+        let long = plan.needs.iter().enumerate().positions(reads_on).collect_vec();
         for is_common in [false, true] {
-            let needs = plan.needs.iter().positions(|(need, _)| crate::words::is_common(&need.label) == is_common);
-            let needs = needs.filter(|at| plan.needs[*at].0.compound.is_none() || leaders.contains(at));
+            let needs =
+                long.iter().copied().filter(|&at| crate::words::is_common(&plan.needs[at].0.label) == is_common);
             let mut lists = needs.cartesian_product(0..plan.shelves.len()).collect_vec();
             for _ in 0..room {
                 lists.retain(|&(need, shelf)| {
-                    let page = unread[need][shelf].next().filter(|&it| plan.make_room([(shelf, it)].into_iter(), room));
+                    let page =
+                        unread[need][shelf].next().filter(|&it| plan.make_room_on([(shelf, it)].into_iter(), room));
                     plan.needs[need].1[shelf].extend(page);
                     page.is_some()
                 });
@@ -142,7 +144,7 @@ impl SearchPlan {
             for (shelf, pages) in self.shelves.iter().zip(&mut pages) {
                 let gap = pages.iter().position(|&page| shelf.is_dealt(page) && empty.contains(&shelf.address(page)));
                 pages.truncate(gap.unwrap_or(usize::MAX));
-                is_met &= gap != Some(0);
+                is_met &= gap.is_none_or(|gap| gap > 0 && !matches!(need.kind, Kind::Parties(_) | Kind::Check(_)));
             }
             if is_met {
                 self.needs.push((need, pages));
@@ -159,12 +161,19 @@ impl SearchPlan {
             self.uncompared.extend(citation.map(Kind::Word).into_iter().cartesian_product(asked));
             self.misses_citers |= citation.is_some();
             self.doubts_phrase |=
-                matches!(need.kind, Kind::Pair(_)) && need.compound.is_none() && !need.label.is_empty();
+                matches!(need.kind, Kind::Run(_) | Kind::Check(_)) && need.compound.is_none() && !need.label.is_empty();
         }
     }
 
-    /// Adds the blocks of all of these shelves' pages, or of none.
-    pub(crate) fn make_room(&mut self, pages: impl Iterator<Item = (usize, u32)>, room: usize) -> bool {
+    /// Adds the blocks of all of each shelf's pages, or of none.
+    pub(crate) fn make_room(&mut self, pages: &[Vec<u32>], room: usize) -> bool {
+        self.make_room_on(
+            pages.iter().enumerate().flat_map(|(at, pages)| pages.iter().map(move |&page| (at, page))),
+            room,
+        )
+    }
+
+    fn make_room_on(&mut self, pages: impl Iterator<Item = (usize, u32)>, room: usize) -> bool {
         let before = self.blocks.len();
         for address in pages.map(|(shelf, page)| self.shelves[shelf].address(page)) {
             if !self.blocks.contains(&address) {
@@ -194,6 +203,18 @@ impl SearchPlan {
     /// Over the latest shelf of each collection.
     pub(crate) fn sum(&self, count: impl Fn(&Shelf) -> u32) -> u64 {
         self.shelves.iter().rev().unique_by(|shelf| shelf.collection).map(|shelf| u64::from(count(shelf))).sum()
+    }
+}
+
+impl Kind {
+    /// Those of its pages on a shelf that it cannot do without, and the rest.
+    fn at_once(self, mut pages: RangeInclusive<u32>) -> (Vec<u32>, RangeInclusive<u32>) {
+        let count = match self {
+            Self::Run(_) | Self::Check(_) if pages.size_hint().0 <= FEW_PAGES => FEW_PAGES,
+            Self::Check(_) => 0,
+            _ => 1,
+        };
+        (pages.by_ref().take(count).collect(), pages)
     }
 }
 

@@ -1,13 +1,16 @@
-//! What was typed, as the lists and pairs that answer it.
+//! What was typed, as the lists and runs that answer it.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 
 use crate::citations::{Citation, Cited, find_citations, find_typed_citations};
 use crate::compounds::{Piece, compounds};
-use crate::hashes::{self, Run, Term, former_pair};
+use crate::hashes::{self, Term};
+use crate::header::Shelf;
 use crate::readings::Readings;
+use crate::runs::Run;
 use crate::{statutes, sums, words};
 
 /// What is typed beyond this is left out.
@@ -25,12 +28,6 @@ const MACHINE_READ: &str = "is:machine-read";
 pub struct Question {
     /// Those that matter most come first, since a search may not have blocks for all.
     pub(crate) needs: Vec<Need>,
-    /// What takes their place [where signs of no width part words](crate::Shelf::parts_at_unseen), if it has any.
-    pub(crate) parted_needs: Option<Vec<Need>>,
-    /// Likewise where [sums of money have no lists](crate::Shelf::has_sums).
-    pub(crate) needs_without_sums: Option<Vec<Need>>,
-    /// Whether a phrase begins with one, so that no word before it tells it from other numbers.
-    pub(crate) quotes_a_sum: bool,
     pub(crate) not_understood: Vec<String>,
     /// How the rest of too long a text begins, and whether that is within a phrase.
     pub(crate) rest: Option<(String, bool)>,
@@ -81,12 +78,12 @@ pub(crate) enum Kind {
     Bare(Term),
     /// Its documents cite a page as a table's, so that being in that citation's list makes them only near misses.
     Table(Term),
-    /// The page of pairs that tells with which parties documents give this citation.
+    /// The runs that tell with which parties documents give this citation.
     Parties(Term),
-    /// Documents without it are near misses.
-    Pair(u32),
-    /// The same in an index of the former format. `None` stands for a part of a phrase of which that knows nothing.
-    FormerPair(Option<u32>),
+    /// Documents that are not seen to have it are near misses.
+    Run(Run),
+    /// It only makes surer, so it counts only where it takes few pages and all of those were read.
+    Check(Run),
 }
 
 impl Kind {
@@ -99,16 +96,17 @@ impl Kind {
             | Self::Perhaps(it)
             | Self::Bare(it)
             | Self::Table(it) => Some(it),
-            Self::Parties(_) | Self::Pair(_) | Self::FormerPair(_) => None,
+            Self::Parties(_) | Self::Run(_) | Self::Check(_) => None,
         }
     }
 
-    /// What it comes to in an index of the present format or of the former.
-    pub fn in_format(self, is_former: bool) -> Option<Self> {
+    /// Where it is on a shelf. It takes as long for any.
+    pub fn pages(self, shelf: &Shelf) -> RangeInclusive<u32> {
+        let of_list = std::hint::black_box(shelf.pages_of_term(self.term().unwrap_or(Term(0))));
         match self {
-            Self::Pair(_) if is_former => None,
-            Self::FormerPair(pair) => pair.filter(|_| is_former).map(Self::Pair),
-            other => Some(other),
+            Self::Run(run) | Self::Check(run) => shelf.pages_of_run(run),
+            Self::Parties(citation) => shelf.pages_of_run(Run::parties(citation)),
+            _ => of_list,
         }
     }
 }
@@ -130,22 +128,13 @@ impl Question {
             let start = String::from_iter(rest.trim_start().chars().take(40));
             (format!("all from “{start}” on"), text.matches(QUOTATION_MARKS).count() % 2 == 1)
         });
-        let read = |text: &str, has_sums| {
-            let mut needs = Vec::new();
-            for (at, run) in text.split(QUOTATION_MARKS).enumerate() {
-                add_run(&mut needs, run, at % 2 == 1, has_sums);
-            }
-            Self::of(needs)
-        };
+        let mut needs = Vec::new();
+        for (at, run) in text.split(QUOTATION_MARKS).enumerate() {
+            add_run(&mut needs, run, at % 2 == 1);
+        }
         let is_unknown = |cited: &Cited| !cited.citations().all(Citation::is_known);
         let not_understood = find_typed_citations(text).into_iter().filter(is_unknown).map(|cited| cited.written);
-        let parted_needs =
-            text.contains(words::is_unseen).then(|| read(&text.replace(words::is_unseen, " "), false).needs);
-        let needs_without_sums = text.contains(sums::CURRENCIES).then(|| read(text, false).needs);
-        let mut quoted = text.split(QUOTATION_MARKS).skip(1).step_by(2);
-        let quotes_a_sum = quoted.any(|run| run.trim_start().starts_with(sums::CURRENCIES));
-        let not_understood = not_understood.collect();
-        Self { parted_needs, needs_without_sums, quotes_a_sum, not_understood, rest, ..read(text, true) }
+        Self { not_understood: not_understood.collect(), rest, ..Self::of(needs) }
     }
 
     /// The documents that cite the one of this name, by its parties or by any of these citations.
@@ -196,13 +185,12 @@ impl Question {
                 None => needs.push(new),
             }
         }
-        let (parted_needs, needs_without_sums, quotes_a_sum, not_understood, rest) = Default::default();
-        Self { needs, parted_needs, needs_without_sums, quotes_a_sum, not_understood, rest }
+        Self { needs, not_understood: Vec::new(), rest: None }
     }
 }
 
 /// Adds the needs of the text within one pair of quotation marks, or between two, each with its order of importance.
-fn add_run(needs: &mut Vec<Wish>, run: &str, is_quoted: bool, has_sums: bool) {
+fn add_run(needs: &mut Vec<Wish>, run: &str, is_quoted: bool) {
     let scored = if is_quoted { Kind::Quoted } else { Kind::Word };
     let mut known = Vec::new();
     for cited in find_typed_citations(run) {
@@ -232,7 +220,7 @@ fn add_run(needs: &mut Vec<Wish>, run: &str, is_quoted: bool, has_sums: bool) {
     let written = words::split(run);
     let readings = Readings::new(&written);
     let sections = statutes::sections(&written, |at| readings.after(at));
-    for at in (0..written.len()).filter(|_| has_sums) {
+    for at in 0..written.len() {
         let Some((key, last)) = sums::at(&written, at).pop() else { continue };
         // In a phrase, and in `$500/month`, the words beside it tell it from other numbers.
         let goes_on =
@@ -284,8 +272,7 @@ fn add_quoted(needs: &mut Vec<Wish>, pieces: &[Piece]) {
     }
     // Further on, the words before the number say what it is, with the sign or without.
     if pieces[0].is_section {
-        needs.push(wish(2, Kind::Pair(Run::section(run[0]).hash()), format!("§{}", run[0])));
-        needs.push(wish(2, Kind::FormerPair(None), ""));
+        needs.push(wish(2, Kind::Run(Run::section(run[0])), format!("§{}", run[0])));
     }
     if run.len() > 1 {
         add_phrase(needs, &run);
@@ -323,26 +310,19 @@ fn add_word(needs: &mut Vec<Wish>, typed: &str, pieces: &[Piece]) {
 }
 
 fn add_phrase(needs: &mut Vec<Wish>, phrase: &[&str]) {
-    let kind = |run: &[&str]| Kind::Pair(run[1..].iter().map(|it| Run::of(it)).fold(Run::of(run[0]), Run::and).hash());
-    let length = phrase.len().min(Run::MOST_WORDS);
-    for (at, run) in phrase.windows(length).enumerate() {
-        // These have every join of the phrase. The others only make surer.
-        let is_needed = at % (length - 1) == 0 || at + length == phrase.len();
-        needs.push(if is_needed { wish(2, kind(run), quoted(run)) } else { wish(4, kind(run), "") });
-    }
-    if phrase.len() == length && length > 2 {
-        needs.extend(phrase.windows(length - 1).map(|run| wish(6, kind(run), "")));
-    }
-    add_former_phrase(needs, phrase);
-}
-
-fn add_former_phrase(needs: &mut Vec<Wish>, phrase: &[&str]) {
-    let stems = phrase.iter().map(|word| words::stem(word)).collect_vec();
-    for (from, to) in phrase.iter().positions(|word| !words::is_common(word)).tuple_windows() {
-        needs.push(wish(2, Kind::FormerPair(former_pair(&stems[from..=to])), quoted(&phrase[from..=to])));
-    }
-    if words::is_common(phrase[0]) || words::is_common(phrase[phrase.len() - 1]) {
-        needs.push(wish(2, Kind::FormerPair(None), ""));
+    let run = |words: &[&str]| words[1..].iter().map(|it| Run::of(it)).fold(Run::of(words[0]), Run::and);
+    let last = phrase.len().saturating_sub(Run::MOST_WORDS);
+    for at in 0..phrase.len() - 1 {
+        let words = &phrase[at..phrase.len().min(at + Run::MOST_WORDS)];
+        needs.push(if at == last || at < last && at % (Run::MOST_WORDS - 1) == 0 {
+            // These have every join of the phrase.
+            wish(2, Kind::Run(run(words)), quoted(words))
+        } else if words.len() == Run::MOST_WORDS - 1 {
+            // A key tells little of its fourth word, and no other of those has the last.
+            wish(2, Kind::Check(run(words)), quoted(words))
+        } else {
+            wish(4, Kind::Check(run(words)), "")
+        });
     }
 }
 

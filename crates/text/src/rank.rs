@@ -6,12 +6,12 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
-use crate::hashes::{Term, mix};
 use crate::header::{Keys, Shelf, Unreadable};
-use crate::lists::{self, List, Posting, Waiting};
-use crate::pairs;
+use crate::holders::{Demands, Holders};
+use crate::lists::{self, List};
 use crate::plan::SearchPlan;
 use crate::question::{Kind, Need, Question};
+use crate::runs::{self, Run};
 
 /// So many neighbouring numbers are tallied at a time, which keeps the tallies in the processor's cache.
 const WINDOW: u64 = 4096;
@@ -24,7 +24,7 @@ pub struct Ranking {
     /// Shelf by shelf, and on each by number.
     pub found: Vec<Found>,
     /// Some list was not read to its end. The documents that it leaves out are those in which its word matters least.
-    /// Or so many have a part of a phrase that the index tells them from others less surely, or citers may be missing.
+    /// Or so many have a part of a phrase that only some were seen, and others are near misses. Or citers may be missing.
     pub is_cut_short: bool,
 }
 
@@ -71,6 +71,8 @@ struct Tally {
     required: u8,
     /// How many lists speak for it.
     listed: i8,
+    /// Whether it has all the runs of the phrases, if any was typed.
+    has_phrases: bool,
     /// What it is if no list speaks for it.
     doubt: Option<Doubt>,
     marks: u32,
@@ -117,18 +119,17 @@ impl SearchPlan {
         });
         let lists = lists.collect_vec();
 
-        let of_pairs = self.needs.iter().filter(|(need, _)| matches!(need.kind, Kind::Pair(_)));
-        let mut of_pairs = of_pairs.flat_map(|(_, wanted)| wanted.iter().zip(&pages).map(|(page, all)| &all[&page[0]]));
+        let holders = pages.iter().enumerate().map(|(at, pages)| Holders::new(self, at, pages)).collect_vec();
         let of_words = self.needs.iter().zip(&lists).filter(|((need, _), _)| need.compound.is_none());
         let mut is_cut_short = self.misses_citers
             || of_words.flat_map(|(_, lists)| lists).any(|pieces| is_cut(pieces))
-            || of_pairs.any(|page| pairs::is_crowded(page));
+            || holders.iter().any(Holders::are_cut_short);
 
         let mut candidates = Vec::from_iter(pages.iter().map(|_| Vec::new()));
         let compounds = self.needs.iter().map(|(need, _)| need).filter(|need| need.compound.is_some());
         for first in compounds.unique_by(|need| need.compound) {
-            let on_shelf = |(at, pages)| self.candidates(first.compound, at, pages, &lists, &mut is_cut_short);
-            let mut own = pages.iter().enumerate().map(on_shelf).collect_vec();
+            let on_shelf = |(at, holders)| self.candidates(first.compound, at, holders, &lists, &mut is_cut_short);
+            let mut own = holders.iter().enumerate().map(on_shelf).collect_vec();
             let rarity = self.rarity_of(own.iter().flatten().filter(|it| it.is_in_a_row).count() as f64);
             for it in own.iter_mut().flatten() {
                 it.score *= if it.is_in_a_row { f64::from(first.weight) * rarity } else { WORTH_APART };
@@ -137,7 +138,7 @@ impl SearchPlan {
         }
         let mut found = Vec::new();
         for (at, pages) in pages.iter().enumerate() {
-            self.rank_shelf(at, pages, &lists, &candidates[at], &mut found);
+            self.rank_shelf(at, pages, &holders[at].demands(None), &lists, &candidates[at], &mut found);
         }
         Ok(Ranking { found, is_cut_short })
     }
@@ -147,17 +148,16 @@ impl SearchPlan {
         &self,
         compound: Option<u32>,
         at: usize,
-        pages: &Pages,
+        holders: &Holders,
         lists: &[Vec<Vec<List>>],
         is_cut_short: &mut bool,
     ) -> Vec<Candidate> {
-        let (mut pairs, mut own) = (Vec::new(), Vec::new());
-        for ((need, wanted), lists) in self.needs.iter().zip(lists).filter(|((need, _), _)| need.compound == compound) {
-            match need.kind {
-                Kind::Pair(pair) => pairs.push((pair, &pages[&wanted[at][0]])),
-                _ => own.push(&lists[at]),
-            }
-        }
+        let own = self
+            .needs
+            .iter()
+            .zip(lists)
+            .filter(|((need, _), _)| need.compound == compound && need.kind.term().is_some());
+        let (mut own, demands) = (own.map(|(_, lists)| &lists[at]).collect_vec(), holders.demands(compound));
         // A list that was cut short cannot show that a document lacks its piece.
         if own.iter().all(|pieces| is_cut(pieces)) {
             *is_cut_short |= !own.is_empty();
@@ -174,36 +174,31 @@ impl SearchPlan {
                 while postings.next_if(|other| other.0 < number).is_some() {}
                 score = score.min(postings.next_if(|other| other.0 == number)?.1);
             }
-            Some(Candidate { number, score, is_in_a_row: is_sure && self.has_pairs(at, &pairs, number) })
+            Some(Candidate { number, score, is_in_a_row: is_sure && demands.are_met_by(number) })
         };
         first.into_iter().flatten().filter_map(candidate).collect()
-    }
-
-    fn has_pairs(&self, at: usize, pairs: &[(u32, &Vec<u8>)], number: u64) -> bool {
-        let shelf = &self.shelves[at];
-        pairs.iter().all(|(pair, page)| pairs::may_hold(shelf.filter(page, number), *pair, number, shelf.is_former))
     }
 
     fn rank_shelf(
         &self,
         at: usize,
         pages: &Pages,
+        demands: &Demands,
         lists: &[Vec<Vec<List>>],
         candidates: &[Vec<Candidate>],
         found: &mut Vec<Found>,
     ) {
-        let (mut required, mut rests, mut pairs, mut readers) = (0, 0.0, Vec::new(), Vec::new());
-        for ((need, wanted), lists) in self.needs.iter().zip(lists).filter(|((need, _), _)| need.compound.is_none()) {
-            if let Kind::Pair(pair) = need.kind {
-                pairs.push((pair, &pages[&wanted[at][0]]));
-            }
+        let (mut required, mut rests, mut readers) = (0, 0.0, Vec::new());
+        let words = self.needs.iter().zip(lists).filter(|((need, _), _)| need.compound.is_none());
+        let words =
+            words.map(|((need, _), lists)| (need, lists, self.has_other_parties(need.kind, at, pages))).collect_vec();
+        for (need, lists, has_other_parties) in &words {
             let (weight, pieces) = (f64::from(need.weight) * self.rarity(lists), &lists[at]);
             // A list that was cut short cannot show that a document lacks its word.
             let is_required = matches!(need.kind, Kind::Quoted(_)) && !is_cut(pieces);
             let rest = pieces.last().map_or(0.0, |last| f64::from(last.heading.score_of_rest) / 256.0);
             required += u8::from(is_required);
             rests += weight * rest;
-            let has_other_parties = self.has_other_parties(need.kind, at, pages);
             let add = move |tally: &mut Tally, number, score| match has_other_parties(number) {
                 true => tally.doubt = Some(Doubt::Namesake),
                 false => tally.add(need, score, weight * (score - rest), is_required),
@@ -211,12 +206,15 @@ impl SearchPlan {
             readers.extend(pieces.iter().map(|piece| (piece.postings().peekable(), add)));
         }
 
-        let counts = self.counts(at);
+        // A document that has the phrases is found even if the lists of their words were cut before it.
+        let (counts, with_phrases) = (self.counts(at), demands.met_by());
+        let has_phrases = with_phrases.is_some();
+        let mut with_phrases = with_phrases.into_iter().flatten().peekable();
         let judge = |number, tally: Tally| {
             let doubt = if tally.identity.is_some() {
                 None
-            } else if tally.listed > 0 && tally.required == required {
-                (self.doubts_phrase || !self.has_pairs(at, &pairs, number)).then_some(Doubt::Apart)
+            } else if (tally.listed > 0 || tally.has_phrases) && tally.required == required {
+                (self.doubts_phrase || has_phrases && !tally.has_phrases).then_some(Doubt::Apart)
             } else {
                 Some(tally.doubt.filter(|_| tally.required == required)?)
             };
@@ -230,7 +228,7 @@ impl SearchPlan {
         loop {
             let next = readers.iter_mut().filter_map(|(postings, _)| Some(postings.peek()?.0));
             let next = next.chain(candidates.iter_mut().filter_map(|of_one| Some(of_one.peek()?.number)));
-            let Some(first) = next.min() else { break };
+            let Some(first) = next.chain(with_phrases.peek().copied()).min() else { break };
             let mut touched = [0_u64; WINDOW as usize / 64];
             let mut touch = |number: u64| {
                 let place = (number - first) as usize;
@@ -247,6 +245,9 @@ impl SearchPlan {
                     tallies[touch(candidate.number)].add_candidate(candidate);
                 }
             }
+            while let Some(number) = with_phrases.next_if(|number| number - first < WINDOW) {
+                tallies[touch(number)].has_phrases = true;
+            }
             for (word, mut bits) in touched.into_iter().enumerate() {
                 while bits != 0 {
                     let place = 64 * word + bits.trailing_zeros() as usize;
@@ -257,16 +258,15 @@ impl SearchPlan {
         }
     }
 
-    /// Work like that of ranking the fullest block there can be, which depends on nothing.
+    /// Work like that of ranking the fullest block there can be, which depends on nothing. That is one of runs, whose documents
+    /// must be sorted too.
     pub fn rehearsal() -> impl Fn() {
-        const POSTINGS: u32 = 1 << 16;
-        let question = Question::typed("word");
-        let (plan, term) = (Self::new(vec![Shelf::default()], &question, 1), Term::stem("word"));
-        let posting = |at| Posting { document: (2 * at + mix(at) % 2).into(), score: mix(at) as u8 };
-        let page = Waiting::new(term, (0..POSTINGS).map(posting), usize::MAX, POSTINGS).encode(6, usize::MAX).0;
+        let page = runs::fullest_page(Run::of("of").and(Run::of("the")));
+        let plan = Self::new(vec![Shelf::default()], &Question::typed("\"of the\""), 2);
+        let (pages, lists) = (Pages::from([(1, page)]), Vec::from_iter(plan.needs.iter().map(|_| vec![Vec::new()])));
         move || {
             let mut found = Vec::new();
-            plan.rank_shelf(0, &Pages::new(), &[vec![Vec::from_iter(lists::find(&page, term))]], &[], &mut found);
+            plan.rank_shelf(0, &pages, &Holders::new(&plan, 0, &pages).demands(None), &lists, &[], &mut found);
             std::hint::black_box(found.into_iter().min_by(Found::best_first));
         }
     }

@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use crate::citations::Volume;
 use crate::decoding::decode;
 use crate::garbled::is_garbled;
-use crate::hashes::{self, Run, Term};
+use crate::hashes::{self, Term};
 use crate::mentions::{self, Mention};
 use crate::readings::{Reading, Readings};
+use crate::runs::{self, Entry, Run};
 use crate::{statutes, sums, words};
 
 /// A PDF with fewer is taken for a scan, which may still have a stamp on each page.
@@ -25,7 +26,7 @@ const LEAST_ROOM_FOR_WORDS: usize = 500_000;
 const LEAST_ROOM_FOR_STEMS: usize = 50_000;
 /// No file has room for more different words, runs and citations. That bounds the memory which it takes.
 const MOST_STEMS: usize = 2_000_000;
-const MOST_PAIRS: usize = 50_000_000;
+const MOST_RUNS: usize = 17_000_000;
 const MOST_MENTIONS: usize = 500_000;
 /// Reading takes over a hundred bytes for each of a text's, so it goes piece by piece. Each is read with a margin on both
 /// sides, which is several pages long, for the phrases and citations that cross its ends.
@@ -40,8 +41,8 @@ pub struct Text {
     extent: Extent,
     /// For each stem 8 bytes: its term, above 16 bits for how often it occurs.
     stems: Bytes,
-    /// 4 bytes each.
-    pairs: Bytes,
+    /// As the chunks of a shelf that has no other document.
+    runs: Vec<Bytes>,
     pub(crate) mentions: Vec<Mention>,
 }
 
@@ -50,8 +51,8 @@ pub struct Text {
 pub struct Extent {
     /// Its length in words.
     pub words: u32,
-    /// How many different runs of two to four words it has.
-    pub pairs: u32,
+    /// How many different runs of four words it has.
+    pub runs: u32,
     /// It has no words, too few for its pages, a scanned or garbled page, or more than there is room for. Searches say so.
     pub lacks_text: bool,
     /// As in `Cite as: 566 U. S. ____`.
@@ -102,8 +103,8 @@ impl Text {
 
     fn of_file(text: &str, pages: usize, bytes: usize) -> Self {
         let (most_words, most_stems) = (LEAST_ROOM_FOR_WORDS.max(bytes), LEAST_ROOM_FOR_STEMS.max(bytes / 4));
-        let (most_stems, most_pairs) = (most_stems.min(MOST_STEMS), MOST_PAIRS.min((Run::MOST_WORDS - 1) * most_words));
-        let mut terms = Terms { words_left: most_words, most_stems, most_pairs, ..Terms::default() };
+        let (most_stems, most_runs) = (most_stems.min(MOST_STEMS), MOST_RUNS.min(most_words));
+        let mut terms = Terms { words_left: most_words, most_stems, most_runs, ..Terms::default() };
         for start in (0..text.len()).step_by(PIECE_BYTES) {
             let ends = [start.saturating_sub(MARGIN_BYTES), start + PIECE_BYTES + MARGIN_BYTES];
             let [from, to] = ends.map(|end| text.floor_char_boundary(end));
@@ -113,12 +114,14 @@ impl Text {
         let counts = terms.counts.into_iter().sorted_unstable();
         let stems: Bytes =
             counts.flat_map(|(term, count)| (term.0 << 16 | count.clamp(1, 0xffff)).to_le_bytes()).collect();
-        let pairs: Bytes = terms.pairs.into_iter().sorted_unstable().flat_map(u32::to_le_bytes).collect();
+        let count = terms.runs.len() as u32;
+        let entries = terms.runs.into_iter().sorted_unstable().map(|key| Entry { key, document: 0 });
+        let runs = runs::in_chunks(entries).map(Bytes::from).collect();
 
         let lacks_text = terms.is_cut || words == 0 || words < pages * LEAST_WORDS_A_PAGE;
         let print = hashes::print(&stems);
-        let extent = Extent { words: words as u32, pairs: pairs.len() as u32 / 4, lacks_text, volume, print };
-        Self { extent, stems, pairs, mentions }
+        let extent = Extent { words: words as u32, runs: count, lacks_text, volume, print };
+        Self { extent, stems, runs, mentions }
     }
 
     /// See [`Extent`].
@@ -131,20 +134,17 @@ impl Text {
         packed.map(|packed| (Term(packed >> 16), packed as u16 as u32))
     }
 
-    /// Its pairs in ascending order, from the first that is not too low.
-    pub(crate) fn pairs_from(&self, is_too_low: impl Fn(u32) -> bool) -> impl Iterator<Item = u32> {
-        let pairs = self.pairs.as_chunks().0;
-        let from = pairs.partition_point(|&bytes| is_too_low(u32::from_le_bytes(bytes)));
-        pairs[from..].iter().map(|&bytes| u32::from_le_bytes(bytes))
+    pub(crate) fn runs(&self) -> impl Iterator<Item = u64> {
+        self.runs.iter().flat_map(|chunk| runs::read(chunk, 0..=u64::MAX)).map(|entry| entry.key)
     }
 }
 
-/// The stems and pairs of a document's readings.
+/// The stems and runs of a document's readings.
 #[derive(Default)]
 struct Terms {
     words_left: usize,
     most_stems: usize,
-    most_pairs: usize,
+    most_runs: usize,
     is_cut: bool,
     /// Those of the likeliest reading.
     words: usize,
@@ -152,7 +152,7 @@ struct Terms {
     mentions: Vec<Mention>,
     stems: HashMap<String, Rc<str>>,
     counts: HashMap<Term, u64>,
-    pairs: HashSet<u32>,
+    runs: HashSet<u64>,
 }
 
 /// A reading, as the index needs it.
@@ -199,7 +199,7 @@ impl Terms {
         let sections = statutes::sections(&words, |at| readings.after(at));
         for at in sections.into_iter().filter(|at| own.contains(at) && !graph[*at].is_empty()) {
             *self.counts.entry(Term::section(&words[at].text)).or_default() += 1;
-            self.pairs.insert(Run::section(&words[at].text).hash());
+            self.runs.insert(Run::section(&words[at].text).key());
         }
         for (key, _) in own.clone().filter(|&at| !graph[at].is_empty()).flat_map(|at| sums::at(&words, at)) {
             self.is_cut |= self.counts.len() >= 2 * self.most_stems;
@@ -214,19 +214,20 @@ impl Terms {
         self.mentions.truncate(MOST_MENTIONS);
     }
 
-    /// Those that begin with `first`, the shortest first.
+    /// Those that begin with `first`. One that a longer one begins with needs no key of its own.
     fn add_runs(&mut self, graph: &[Vec<Stemmed>], first: &Stemmed) {
-        let (mut paths, mut steps) = (VecDeque::from([(first.word, first, 2)]), 0);
-        while let Some((run, last, length)) = paths.pop_front() {
-            for next in last.after.iter().flat_map(|&at| &graph[at]) {
+        let (mut paths, mut steps) = (VecDeque::from([(first.word, first)]), 0);
+        while let Some((run, last)) = paths.pop_front() {
+            let (before, room) = (steps, if run.words() < Run::MOST_WORDS { MOST_STEPS - steps } else { 0 });
+            for next in last.after.iter().flat_map(|&at| &graph[at]).take(room) {
                 steps += 1;
-                if steps > MOST_STEPS || self.pairs.len() >= self.most_pairs {
-                    return self.is_cut |= steps <= MOST_STEPS;
+                paths.push_back((run.and(next.word), next));
+            }
+            if steps == before && run.words() > 1 {
+                if self.runs.len() >= self.most_runs {
+                    return self.is_cut = true;
                 }
-                self.pairs.insert(run.and(next.word).hash());
-                if length < Run::MOST_WORDS {
-                    paths.push_back((run.and(next.word), next, length + 1));
-                }
+                self.runs.insert(run.key());
             }
         }
     }
@@ -258,7 +259,7 @@ mod tests {
         assert!(whole.mentions.len() > 1);
         let all = |text: &Text| {
             let mentions = text.mentions.iter().map(crate::header::encode).sorted().collect_vec();
-            (text.extent.words, text.stems.clone(), text.pairs.clone(), mentions)
+            (text.extent.words, text.stems.clone(), text.runs.clone(), mentions)
         };
         for before in 0..=passage.len() {
             assert_eq!(all(&Text::new(&(" ".repeat(PIECE_BYTES - before) + passage))), all(&whole), "at {before}");

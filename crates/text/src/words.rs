@@ -151,8 +151,8 @@ pub fn stem(word: &str) -> String {
     }
 }
 
-/// Common words are indexed like any other. But no pair begins or ends with one, and they are the last to
-/// get one of a search's blocks.
+/// Common words are indexed like any other, but they are the last to get one of a search's blocks. The keys of runs depend
+/// on them, so a change is one of [`crate::FORMAT`].
 pub fn is_common(word: &str) -> bool {
     static COMMON: LazyLock<HashSet<&str>> = LazyLock::new(|| include_str!("common.txt").split_whitespace().collect());
     COMMON.contains(word)

@@ -30,8 +30,7 @@ fn index(dealt_from: usize) -> Index {
                 .add(&mut index.contents, &Document { case, serial, extent, record, ..Document::default() })
                 .unwrap();
         }
-        // So few words would otherwise crowd the filters.
-        let layout = Layout { bits_per_pair: 400, dealt_from, ..builder.layout(200) };
+        let layout = Layout { dealt_from, ..builder.layout(200) };
         index.add_part(builder, layout, &Texts(|document: &Document| Text::new(&text(document.serial))));
     }
     index

@@ -3,7 +3,7 @@
 
 mod support;
 
-use lanternfold_text::{Case, Document, EVERYBODY, Layout, Question, Scratch, SearchPlan, Text};
+use lanternfold_text::{Case, Document, EVERYBODY, Question, Scratch, Text};
 
 use self::support::{ALL_KEYS, Index, Texts, builder};
 
@@ -54,7 +54,7 @@ impl<'a> Library<'a> {
             let extent = Some(Text::new(text).extent().clone());
             builder.add(&mut [], &Document { case, serial, extent, ..Document::default() }).unwrap();
         }
-        let layout = Layout { bits_per_pair: 24, ..builder.layout(200) };
+        let layout = builder.layout(200);
         index.add_part(builder, layout, &Texts(|document: &Document| Text::new(texts[document.serial as usize])));
         Self(texts, index)
     }
@@ -159,34 +159,4 @@ fn neither_what_is_beside_such_a_word_nor_a_part_of_it_decides() {
     ] {
         assert_eq!(Library::of([whole, other]).matches(typed), [whole], "{typed}");
     }
-}
-
-#[test]
-fn an_index_without_lists_of_sums_never_takes_the_parts_of_one_for_it() {
-    let Library(_, index) = Library::of(["75 of 1,000.", "A fine of $75,000."]);
-    let mut shelves = index.shelves(EVERYBODY, &ALL_KEYS).unwrap();
-    shelves[0].has_sums = false;
-    for (typed, matches) in [("$75,000", &[][..]), ("75,000", &[1])] {
-        let found = index.rank(&SearchPlan::new(shelves.clone(), &Question::typed(typed), 16)).unwrap().found;
-        assert_eq!(
-            Vec::from_iter(found.iter().filter(|it| it.doubt.is_none()).map(|it| it.number)),
-            matches,
-            "{typed}"
-        );
-    }
-}
-
-#[test]
-fn an_index_without_lists_of_sums_gives_their_digits_as_near_misses() {
-    let Library(_, index) = Library::of(["A fine of $75,000.", "Some 75,000 people.", "See 500 U.S. 20."]);
-    let mut shelves = index.shelves(EVERYBODY, &ALL_KEYS).unwrap();
-    shelves[0].has_sums = false;
-    let search = |typed| {
-        let found = index.rank(&SearchPlan::new(shelves.clone(), &Question::typed(typed), 16)).unwrap().found;
-        Vec::from_iter(found.iter().map(|it| (it.number, it.doubt.is_none())))
-    };
-    assert_eq!(search("$75,000"), [(0, false), (1, false)]);
-    assert_eq!(search("$500 people"), [(1, true), (2, false)]);
-    assert_eq!(search("\"$500\""), [(2, false)]);
-    assert_eq!(search("75,000"), [(0, true), (1, true)]);
 }

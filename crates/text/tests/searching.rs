@@ -14,14 +14,8 @@ use serde_json::{Value, json};
 use self::support::{ALL_KEYS, Index, Texts, builder};
 
 const SUPREME: &str = "Supreme Court of the United States";
-const LAYOUT: Layout = Layout {
-    block_bytes: 98,
-    score_bits: 8,
-    bits_per_pair: 24,
-    list_pages: 1,
-    directory_bytes: 1 << 16,
-    dealt_from: usize::MAX,
-};
+const LAYOUT: Layout =
+    Layout { block_bytes: 98, score_bits: 8, list_pages: 1, directory_bytes: 1 << 16, dealt_from: usize::MAX };
 const BLOCKS_PER_SEARCH: usize = 16;
 
 /// A library's documents by name, each with its serial, and the last serial.
@@ -496,23 +490,6 @@ fn a_section_is_found_however_it_is_named_and_its_number_alone_is_a_near_miss() 
 }
 
 #[test]
-fn an_index_of_the_former_format_is_searched_and_vouches_for_no_phrase_that_it_cannot_tell() {
-    // As `28db192e` made it of the opinions, some others, and a recent part.
-    let stored: Value = serde_json::from_str(include_str!("former-index.json")).unwrap();
-    let bytes = |hex: &Value| hex::decode(hex.as_str().unwrap()).unwrap();
-    let parts = stored["parts"].as_array().unwrap().iter().map(|it| it.as_array().unwrap().iter().map(bytes).collect());
-    let header = Header::open(&bytes(&stored["header"]), &ALL_KEYS).unwrap();
-    let (shelf, index) = (opinions(), Index { header, parts: parts.collect(), contents: Vec::new() });
-    assert!(index.header.is_former && index.shelves(EVERYBODY, &ALL_KEYS).unwrap()[0].parts_at_unseen);
-    assert_eq!(shelf.search(&index, "deportation"), ["brief"]);
-    assert_eq!(shelf.search(&index, "\"right of counsel\""), ["strickland"]);
-    assert_eq!(shelf.case_of(&index, "466 U.S. 668"), Some(("strickland", Identity::Given)));
-    for typed in ["\"no deported\"", "§1993"] {
-        assert_eq!([shelf.search(&index, typed), near_misses(&shelf, &index, typed)], [vec![], vec!["brief"]]);
-    }
-}
-
-#[test]
 fn a_citation_finds_its_case_only_where_all_that_is_known_agrees() {
     let mut shelf = opinions();
     let index = shelf.index(LAYOUT);
@@ -725,19 +702,6 @@ fn signs_of_no_width_split_no_word_and_lose_none() {
     for typed in ["Jones", "\"Smith Jones\"", "มา", "\"มา\u{200b}จาก\u{200b}ไทย\u{200b}เอง\""]
     {
         assert_eq!(shelf.search(&shelf.index(LAYOUT), typed), ["parted"], "{typed}");
-    }
-}
-
-#[test]
-fn an_index_in_which_signs_of_no_width_part_words_is_asked_for_the_parts() {
-    let mut shelf = Shelf::default();
-    shelf.put("pasted", "An evic tion notice.");
-    let (index, question) = (shelf.index(LAYOUT), Question::typed("\"evic\u{200b}tion notice\""));
-    for parts_at_unseen in [false, true] {
-        let mut shelves = index.shelves(EVERYBODY, &ALL_KEYS).unwrap();
-        assert!(!std::mem::replace(&mut shelves[0].parts_at_unseen, parts_at_unseen));
-        let found = index.rank(&SearchPlan::new(shelves, &question, BLOCKS_PER_SEARCH)).unwrap().found;
-        assert_eq!(found.iter().any(|it| it.doubt.is_none()), parts_at_unseen);
     }
 }
 

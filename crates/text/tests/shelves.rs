@@ -8,14 +8,8 @@ use lanternfold_text::{
 
 use self::support::{ALL_KEYS, Index, KeysUpTo, Texts, builder};
 
-const LAYOUT: Layout = Layout {
-    block_bytes: 512,
-    score_bits: 8,
-    bits_per_pair: 24,
-    list_pages: 12,
-    directory_bytes: 200,
-    dealt_from: usize::MAX,
-};
+const LAYOUT: Layout =
+    Layout { block_bytes: 512, score_bits: 8, list_pages: 12, directory_bytes: 200, dealt_from: usize::MAX };
 
 /// Its record is its name and its text.
 fn document(collection: u16, serial: u64, name: &str, text: &str) -> Document {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use js_sys::{Array, Reflect, Uint8Array};
 use lanternfold_client::apart::Apart;
-use lanternfold_client::search::{Round, is_dealt};
+use lanternfold_client::search::{Round, is_dealt, is_searchable};
 use lanternfold_client::store::{Shared, Store};
 use lanternfold_client::{
     Class, Client, Details, EarlierDetails, Error, Fields, Given, Heading, Mistake, Options, Receipt,
@@ -194,7 +194,7 @@ impl NetworkHalf {
     #[wasm_bindgen(js_name = textIndex)]
     pub async fn text_index(&self) -> Outcome<JsValue> {
         let index = self.half.run(self.half.apart.text_index()).await?;
-        let switched = if index.exists() { index.switched } else { 0 };
+        let switched = if is_searchable(&index) { index.switched } else { 0 };
         let round = Round::usual(switched, is_dealt(&index, &self.client().keyring()));
         let plain = json!({ "switched": switched, "generations": index.generations, "round": round });
         let searchable = Uint8Array::from(&encode(&(&*index, &*self.client().keyring()))[..]);

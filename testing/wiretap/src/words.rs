@@ -13,6 +13,8 @@ use lanternfold_intake::pdf::Sandbox;
 pub(crate) const TEXTS: usize = 50;
 /// Each text has so many words of its own, so that the index has several stripes of small blocks.
 const OWN_WORDS: usize = 1000;
+/// So many of those follow `of the`, whose runs then take several blocks.
+const AFTER_A_PHRASE: usize = 200;
 
 /// What a reader types.
 #[derive(Clone, Copy)]
@@ -24,6 +26,9 @@ pub enum Words {
     Absent,
     /// More rare words than a search has blocks for.
     Many,
+    /// In all texts, many times.
+    CommonPhrase,
+    RarePhrase,
 }
 
 impl Words {
@@ -33,6 +38,8 @@ impl Words {
             Self::Common => "counsel".into(),
             Self::Absent => "zymurgy".into(),
             Self::Many => (0..30).map(|text| format!("t{text}w1 ")).collect(),
+            Self::CommonPhrase => "\"of the\"".into(),
+            Self::RarePhrase => "\"t7w701 t7w702 t7w703 t7w704 t7w705\"".into(),
         };
         SearchRequest { text, ..SearchRequest::default() }
     }
@@ -41,8 +48,8 @@ impl Words {
     pub fn has_failed(self, outcome: Result<TextPage, Error>) -> Result<bool> {
         let Ok(TextPage { page, .. }) = outcome else { return Ok(true) };
         let expected = match self {
-            Self::Rare => 1..=1,
-            Self::Common => TEXTS..=TEXTS,
+            Self::Rare | Self::RarePhrase => 1..=1,
+            Self::Common | Self::CommonPhrase => TEXTS..=TEXTS,
             Self::Absent => 0..=0,
             Self::Many => 15..=30,
         };
@@ -54,7 +61,8 @@ impl Words {
 /// Uploads the texts, and has the real indexer index them. `folder` is the library's.
 pub(crate) async fn put_and_index(writer: &Client, folder: &Path) -> Result<()> {
     let put = async |text: usize| {
-        let own: String = (0..OWN_WORDS).map(|word| format!("t{text}w{word} ")).collect();
+        let before = |word| if word < AFTER_A_PHRASE { "of the " } else { "" };
+        let own: String = (0..OWN_WORDS).map(|word| format!("{}t{text}w{word} ", before(word))).collect();
         anyhow::Ok(writer.put(format!("text {text}").parse()?, own + "counsel").await?)
     };
     try_join_all((0..TEXTS).map(put)).await?;

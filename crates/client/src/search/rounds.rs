@@ -30,6 +30,8 @@ const MOST_DIRECTORY_BLOCKS: usize = 1024;
 /// directories, and to rank a few documents.
 const CHOOSING: (Duration, u32) = (Duration::from_millis(3), 20_000);
 pub(crate) const RANKING: Duration = Duration::from_millis(10);
+/// By so many times. They are only opened, and not gone through for each word.
+const FENCES_ARE_QUICKER: u32 = 8;
 
 const PURPOSE: &str = "index of the text";
 
@@ -194,9 +196,12 @@ impl TextSearch {
 
     /// The round that follows the next step, and how long a pause that step needs.
     pub fn next(&self) -> Option<(Round, Duration)> {
-        let bytes = self.header.parts.iter().map(|part| match &part.directory {
-            Directory::Here(bytes) => bytes.len() as u32,
-            Directory::InBlocks(bytes, _) => *bytes,
+        let bytes = self.header.parts.iter().map(|part| {
+            let all = match &part.directory {
+                Directory::Here(bytes) => bytes.len() as u32,
+                Directory::InBlocks(bytes, _) => *bytes,
+            };
+            all.saturating_sub(part.fence_bytes) + part.fence_bytes.min(all) / FENCES_ARE_QUICKER
         });
         let choosing = CHOOSING.0 * bytes.fold(0, u32::saturating_add).max(CHOOSING.1) / CHOOSING.1;
         let by_hands = self.wants()? == Wants::Lists && self.header.is_dealt();
@@ -394,6 +399,11 @@ pub fn case_of(Listed { name, details, .. }: Listed) -> Case {
         docket: details.docket().map(Into::into),
         citations: details.citations().map(Into::into).collect(),
     }
+}
+
+/// Whether there is an index, and not only one that an earlier program made and that an indexer has yet to make anew.
+pub fn is_searchable(index: &TextIndex) -> bool {
+    index.exists() && !Header::is_of_an_earlier_format(&index.header)
 }
 
 /// Whether the lists of this index are fetched by [`Hands`].

@@ -118,9 +118,7 @@ impl Shortlist {
                 let of_year = plan.shelves.iter().map(|shelf| numbers_of(shelf, None, Some(year))).collect_vec();
                 found.iter_mut().filter(|found| is_among(found, &of_year)).for_each(|found| found.score *= 1.3);
             }
-            let has_unseen = lanternfold_text::without_unseen(&query.text) != query.text;
             has_all &= !plan.is_partial;
-            has_all &= !plan.shelves.iter().any(|shelf| shelf.is_former || has_unseen && shelf.parts_at_unseen);
             has_all |= found.iter().any(|found| found.identity.is_some());
         }
 

@@ -382,8 +382,7 @@ impl Indexer {
         let unread = std::mem::take(&mut draft.unread);
         let will_do = |header: &Header| {
             let is_exact = !header.has_outdated && (is_following || header.parts.len() == current.generations.len());
-            !header.is_former
-                && header.contents == draft.builder.hash(&[])
+            header.contents == draft.builder.hash(&[])
                 && catalog.tally().is_none_or(|tally| tally == tally_of(header))
                 && current.order_to_rebuild().is_none()
                 && is_exact
@@ -487,7 +486,7 @@ impl Indexer {
         let (has_records, has_outdated) = (catalog.is_large(), self.known.iter().any(Contents::hides_any));
         let parts = new.parts().map(|stored| stored.part.clone()).collect();
         let tally = tally.map(|tally| (tally.since, tally.writes));
-        let header = Header { snapshot, contents, has_records, has_outdated, parts, tally, read, is_former: false };
+        let header = Header { snapshot, contents, has_records, has_outdated, parts, tally, read };
         let header = header.seal(&IndexKeys(&client.keyring())).map_err(lanternfold_client::Error::from)?;
 
         let go_on = self.own.as_ref().map(|old| old.jobs_beside(&new.base)).unwrap_or_default();

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use lanternfold_client::{Options, Profile};
 use lanternfold_node::settings::read_roster;
+use lanternfold_protocol::catalog::{BlockNumber, TextIndex};
 use lanternfold_protocol::trust::Roster;
 use lanternfold_testbed::local::claim_ports;
 
@@ -20,6 +21,8 @@ struct Sample {
 
 const OF_28DB192E: Sample = Sample { archive: "format-4/stored", ports: 31400..31412 };
 const OF_FF512F66: Sample = Sample { archive: "format-4/ff512f66", ports: 31440..31452 };
+/// What a search says of an earlier program's index, until that has been made anew.
+const NOT_INDEXED: &str = "has not been indexed yet";
 
 fn shell(sample: &Sample) -> Shell {
     let mut shell = Shell::new();
@@ -79,11 +82,12 @@ fn goes_on_as_it_was(sample: &Sample) {
     let (_turn, mut shell) = running(sample);
     shell.prints("as ada get advice.txt --collection Housing", "Settle for the deposit.");
     shell.prints("as ada search 566 U.S. 156", "lafler.txt");
-    shell.prints("as ada search --text ineffective", "lafler.txt");
+    shell.prints("as ada search --text ineffective 2>&1", NOT_INDEXED);
     shell.refuses("--profile mallory.toml get lafler.txt", 6, "revoked");
     shell.refuses("--profile leaver.toml --state devices/leaver get advice.txt --collection Housing", 6, "member");
     shell.run("as clerk sync orders --prefix orders/ --everybody; as registrar log --json | diff - said/log.jsonl");
     assert_whole(&mut shell);
+    shell.prints("as registrar index; as ada search --text ineffective", "lafler.txt");
 
     shell.prints("lanternfold tenant sign", "It changes nothing.");
     shell.run("lanternfold tenant issue ben -o ben.toml; lanternfold tenant collection add Housing ben");
@@ -125,7 +129,7 @@ fn found_another(shell: &mut Shell) {
 }
 
 #[test]
-fn documents_that_were_stored_after_an_index_get_places_of_their_own_and_are_read_and_searched_throughout() {
+fn documents_that_were_stored_after_an_index_get_places_of_their_own_and_are_read_with_its_blocks_throughout() {
     let (mut shell, runtime) = (Shell::new(), tokio::runtime::Runtime::new().unwrap());
     let _context = runtime.enter();
     unpack_from("format-4/indexed", &shell.path("indexed"));
@@ -138,7 +142,14 @@ fn documents_that_were_stored_after_an_index_get_places_of_their_own_and_are_rea
         let catalog = loop {
             let catalog = runtime.block_on(admin.admin().catalog(None)).unwrap();
             shell.run("for n in 1 20 21 35 50; do old get $n.txt | cmp - documents/$n.txt; done");
-            shell.prints("old search --text marker7x", "7.txt");
+            shell.prints("old search --text marker7x 2>&1", NOT_INDEXED);
+            let index = catalog.text_index();
+            let numbers =
+                Vec::from_iter((0..index.generations[0].blocks).map(|block| BlockNumber { generation: 0, block }));
+            for numbers in numbers.chunks(TextIndex::BLOCKS_IN_A_SEARCH) {
+                let blocks = runtime.block_on(admin.steps().get_blocks(index, numbers)).unwrap();
+                assert!(blocks.iter().all(|block| !block.is_empty()));
+            }
             if !catalog.has_stripes_to_place() {
                 break catalog;
             }
@@ -152,6 +163,7 @@ fn documents_that_were_stored_after_an_index_get_places_of_their_own_and_are_rea
     }
     up(&mut shell, "library", "--port $PORT");
     shell.run("as registrar export after; diff -r after/documents documents; as registrar index");
+    shell.prints("old search --text marker7x", "7.txt");
     shell.prints("old search --text marker35x", "35.txt");
     shell.run("as ada get 50.txt | cmp - documents/50.txt");
 }

@@ -31,6 +31,7 @@ pub struct Binder<'a> {
     /// The block that small shelves are being put into.
     shared: Option<u32>,
     directory: Vec<(u16, Bytes)>,
+    fence_bytes: u32,
 }
 
 impl Blocks {
@@ -39,7 +40,7 @@ impl Blocks {
         self.lengths.len() as u32
     }
 
-    /// Whether it is of a shelf's lists or pairs, and those are [dealt](super::Layout::dealt_from).
+    /// Whether it is of a shelf's lists or runs, and those are [dealt](super::Layout::dealt_from).
     pub fn is_dealt(&self, block: u32) -> bool {
         self.dealt.contains_key(&block)
     }
@@ -71,7 +72,8 @@ impl<'a> Binder<'a> {
     pub fn new(file: File, block_bytes: usize, keys: &'a dyn Keys, salt: u64) -> io::Result<Self> {
         let page_bytes = block_bytes - Sealed::Header.seal(keys, EVERYBODY, &[]).map_err(io::Error::other)?.len();
         let blocks = Blocks { file, block_bytes, lengths: Vec::new(), dealt: BTreeMap::new() };
-        Ok(Self { blocks, keys, salt, page_bytes, held: Vec::new(), first: None, shared: None, directory: Vec::new() })
+        let (held, first, shared, directory, fence_bytes) = Default::default();
+        Ok(Self { blocks, keys, salt, page_bytes, held, first, shared, directory, fence_bytes })
     }
 
     pub fn push(&mut self, collection: u16, page: Vec<u8>) -> io::Result<()> {
@@ -105,11 +107,8 @@ impl<'a> Binder<'a> {
             (self.shared, shelf.first_block, shelf.packed) = (Some(block), block, Some(start..start + sealed.len()));
             self.blocks.append(block, &sealed)?;
         }
-        let mut plain = encode(&(&shelf, &shelf.serials, &shelf.strangers, &shelf.strangers.titles, crate::READING));
-        if shelf.dealt > 0 {
-            plain.extend(encode(&shelf.dealt));
-        }
-        let sealed = self.seal(Sealed::Shelf { salt: self.salt }, shelf.collection, &plain)?;
+        self.fence_bytes += encode(&shelf.fences).len() as u32;
+        let sealed = self.seal(Sealed::Shelf { salt: self.salt }, shelf.collection, &encode(&shelf))?;
         self.directory.push((shelf.collection, sealed.into()));
         Ok(())
     }
@@ -127,7 +126,8 @@ impl<'a> Binder<'a> {
             }
             Directory::InBlocks(sealed.len() as u32, first..self.blocks.count())
         };
-        Ok((Part { salt: self.salt, directory, is_dealt: !self.blocks.dealt.is_empty() }, self.blocks))
+        let is_dealt = !self.blocks.dealt.is_empty();
+        Ok((Part { salt: self.salt, directory, fence_bytes: self.fence_bytes, is_dealt }, self.blocks))
     }
 
     fn seal(&self, place: Sealed, collection: u16, plain: &[u8]) -> io::Result<Vec<u8>> {

@@ -4,6 +4,7 @@ mod blocks;
 mod citing;
 mod kept;
 mod postings;
+mod runs;
 mod scratch;
 mod shelf;
 
@@ -76,13 +77,11 @@ pub struct Layout {
     pub block_bytes: usize,
     /// From 4 to 8.
     pub score_bits: u8,
-    /// With 16, one in 2,000 of the documents that have a run's words apart is taken to have the run.
-    pub bits_per_pair: u64,
     /// The most pages that one list takes.
     pub list_pages: usize,
     /// A longer directory goes into blocks.
     pub directory_bytes: usize,
-    /// A main part's shelf with so many pages of lists and pairs has them *dealt*. Each query then covers only some of them,
+    /// A main part's shelf with so many pages of lists and runs has them *dealt*. Each query then covers only some of them,
     /// and a search may [miss](crate::SearchPlan::do_without_missed) a block.
     pub dealt_from: usize,
 }
@@ -135,7 +134,6 @@ struct Totals {
     without_text: u64,
     unread: u64,
     words: u64,
-    pairs: u64,
     versions: u64,
     last_serial: u64,
 }
@@ -154,7 +152,6 @@ impl Totals {
         self.without_text = apply(self.without_text, extent.lacks_text.into());
         self.unread = apply(self.unread, document.is_unread.into());
         self.words = apply(self.words, extent.words.into());
-        self.pairs = apply(self.pairs, extent.pairs.into());
         self.versions = apply(self.versions, document.version);
         self.last_serial = self.last_serial.max(document.serial);
     }
@@ -210,7 +207,7 @@ impl Builder {
     pub fn layout(&self, block_bytes: usize) -> Layout {
         // Each switch sends every open device the header, and an index with records is switched every few seconds.
         let (list_pages, directory_bytes) = if self.has_records { (12, 1 << 10) } else { (1, 30 << 10) };
-        Layout { block_bytes, score_bits: 8, bits_per_pair: 16, list_pages, directory_bytes, dealt_from: usize::MAX }
+        Layout { block_bytes, score_bits: 8, list_pages, directory_bytes, dealt_from: usize::MAX }
     }
 
     /// What it has taken, without building it.
@@ -284,7 +281,7 @@ impl Builder {
             };
             let sums = [totals, own.get(&collection).copied().unwrap_or_default()];
             let authorities = Authorities::new(&scratch, collection, earlier.iter_mut().chain([&mut contents]));
-            ShelfBuilder::new(shelf, sums, layout, has_records, &scratch, &mut binder, authorities)
+            ShelfBuilder::new(shelf, sums, layout, has_records, &scratch, &mut binder, authorities)?
                 .build(numbered(&mut ordered, collection, has_records), source)?;
         }
         let (part, blocks) = binder.finish(layout.directory_bytes)?;

@@ -1,4 +1,4 @@
-//! Gathers a shelf's lists and pairs, run by run, and makes pages of them.
+//! Gathers a shelf's lists, run by run, and makes pages of them.
 
 use std::io;
 
@@ -9,12 +9,10 @@ use rayon::prelude::*;
 use super::Layout;
 use super::scratch::{Runs, Scratch};
 use crate::hashes::Term;
-use crate::header::{Shelf, encode};
+use crate::header::encode;
 use crate::lists::{Posting, Waiting};
-use crate::pairs;
-use crate::text::Text;
 
-/// The work is cut into this many ranges of terms, and of pairs, for the processors to share.
+/// The work is cut into this many ranges of terms, for the processors to share.
 const SHARDS: usize = 64;
 /// About what a list, and a posting in it, take in memory.
 const LIST_BYTES: usize = 96;
@@ -35,21 +33,6 @@ struct Growing {
     bytes: Vec<u8>,
     next: u64,
 }
-
-/// Likewise. A run has one filter for each page, and a page is its runs' filters end to end.
-pub struct Filters {
-    present: Vec<Vec<u8>>,
-    bytes: usize,
-    /// The numbers at which the later runs begin.
-    starts: Vec<u64>,
-    /// How many pairs have been taken, and how many a run is for.
-    pairs: u64,
-    pairs_a_run: u64,
-    runs: Runs,
-}
-
-/// A document's number, its text, and a few more pairs, each after the one in whose page it goes.
-type Paired<'a> = (u64, &'a Text, Vec<(u32, u32)>);
 
 impl Lists {
     pub fn new(scratch: &Scratch) -> Self {
@@ -187,80 +170,14 @@ impl Growing {
     }
 }
 
-impl Filters {
-    /// For so many `pairs` in all.
-    pub fn new(scratch: &Scratch, pairs: u64, layout: Layout, page_bytes: usize) -> Self {
-        let all_bytes = (pairs * layout.bits_per_pair / 8 + 1) as usize;
-        let runs = all_bytes.div_ceil(2 * scratch.memory).min(page_bytes / 8);
-        // A shelf that does not fill one page can afford to be wrong less often.
-        let bytes = (page_bytes / runs).min(4 * all_bytes);
-        let present = vec![vec![0; bytes]; all_bytes.div_ceil(page_bytes)];
-        let pairs_a_run = pairs / runs as u64 + 1;
-        Self { present, bytes, starts: Vec::new(), pairs: 0, pairs_a_run, runs: scratch.runs() }
-    }
-
-    pub fn add(&mut self, batch: &[Paired]) -> io::Result<()> {
-        let mut from = 0;
-        for (at, &(number, text, _)) in batch.iter().enumerate() {
-            if self.pairs / self.pairs_a_run > self.starts.len() as u64 {
-                self.insert(&batch[std::mem::replace(&mut from, at)..at]);
-                self.end_run()?;
-                self.starts.push(number);
-            }
-            self.pairs += u64::from(text.extent().pairs);
-        }
-        self.insert(&batch[from..]);
-        Ok(())
-    }
-
-    /// A document's pairs ascend, so each thread finds its own share of them quickly.
-    fn insert(&mut self, batch: &[Paired]) {
-        let count = self.present.len();
-        let each = count.div_ceil(SHARDS);
-        self.present.par_chunks_mut(each).enumerate().for_each(|(shard, filters)| {
-            let page_of = |pair| pairs::page(pair, count as u32) as usize;
-            for &(number, text, _) in batch {
-                for pair in text.pairs_from(|pair| page_of(pair) < shard * each) {
-                    let Some(filter) = filters.get_mut(page_of(pair) - shard * each) else { break };
-                    pairs::insert(filter, pair, number);
-                }
-            }
-        });
-        for (number, _, more) in batch {
-            for &(beside, pair) in more {
-                pairs::insert(&mut self.present[pairs::page(beside, count as u32) as usize], pair, *number);
-            }
-        }
-    }
-
-    fn end_run(&mut self) -> io::Result<()> {
-        self.runs.push((0..).zip(&self.present))?;
-        self.present.iter_mut().for_each(|filter| filter.fill(0));
-        Ok(())
-    }
-
-    /// Passes on each page, and tells the shelf of them.
-    pub fn finish(mut self, shelf: &mut Shelf, mut take: impl FnMut(Vec<u8>) -> io::Result<()>) -> io::Result<()> {
-        self.end_run()?;
-        (shelf.pair_pages, shelf.filter_bytes, shelf.filters) = (self.present.len() as u32, self.bytes, self.starts);
-        self.runs.merged()?.try_for_each(|page| take(page?.1))
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn a_cell_is_encoded_however_many_lists_share_it_and_however_small_its_pages_are() {
-        let layout = Layout {
-            block_bytes: 0,
-            score_bits: 8,
-            bits_per_pair: 16,
-            list_pages: 3,
-            directory_bytes: 0,
-            dealt_from: usize::MAX,
-        };
+        let layout =
+            Layout { block_bytes: 0, score_bits: 8, list_pages: 3, directory_bytes: 0, dealt_from: usize::MAX };
         let mut list = Growing::default();
         (0..40).for_each(|at| list.push(Posting { document: at << 20, score: (7 * at) as u8 }));
         let runs = encode(&bytes::Bytes::from(list.bytes));

@@ -2,18 +2,21 @@
 
 use std::io;
 
+use foldhash::HashSet;
 use itertools::Itertools;
 use rayon::prelude::*;
 
 use super::blocks::Binder;
 use super::citing::Authorities;
-use super::postings::{Filters, Lists, batches};
+use super::postings::{Lists, batches};
+use super::runs::Gatherer;
 use super::{BATCH, Document, Layout, Scratch, Source, Totals};
 use crate::cases::{Cases, Key, Known, Meant};
 use crate::citations::Citation;
 use crate::hashes::Term;
 use crate::header::{Court, EVERYBODY, Shelf, encode};
 use crate::lists::Posting;
+use crate::runs::Run;
 use crate::text::Text;
 
 /// BM25's usual parameters, as Lucene and Tantivy have them.
@@ -24,8 +27,8 @@ const B: f64 = 0.75;
 const GIVEN: u8 = u8::MAX;
 const INFERRED: u8 = 0;
 
-/// About what a text takes in memory while it is worked on, for each of its pairs.
-const BYTES_A_PAIR: usize = 16;
+/// About what a text takes in memory while it is worked on, for each of its runs.
+const BYTES_A_RUN: usize = 40;
 /// Every device downloads a shelf's courts. They get this much, and more for each document, up to a limit for everybody's and
 /// one for a collection's.
 const LEAST_ROOM_FOR_COURTS: u64 = 16 << 10;
@@ -40,7 +43,7 @@ pub struct ShelfBuilder<'a, 'k> {
     binder: &'a mut Binder<'k>,
     authorities: Authorities<'a>,
     lists: Lists,
-    filters: Filters,
+    runs: Gatherer,
     /// The page of records that is being filled.
     records: Vec<u8>,
     room_for_courts: usize,
@@ -72,20 +75,20 @@ impl<'a, 'k> ShelfBuilder<'a, 'k> {
         scratch: &Scratch,
         binder: &'a mut Binder<'k>,
         authorities: Authorities<'a>,
-    ) -> Self {
+    ) -> io::Result<Self> {
         let most_room = MOST_ROOM_FOR_COURTS[usize::from(shelf.collection != EVERYBODY)];
-        Self {
+        Ok(Self {
             shelf,
             layout,
             scorer: Scorer { mean_words: all.words.max(1) as f64 / all.with_words.max(1) as f64, has_records },
             documents: own.documents as u32,
             authorities,
             lists: Lists::new(scratch),
-            filters: Filters::new(scratch, own.pairs, layout, binder.page_bytes),
+            runs: Gatherer::new(scratch)?,
             binder,
             records: Vec::new(),
             room_for_courts: (LEAST_ROOM_FOR_COURTS + own.documents * ROOM_A_DOCUMENT).min(most_room) as usize,
-        }
+        })
     }
 
     /// The documents come in the order of their numbers.
@@ -94,19 +97,19 @@ impl<'a, 'k> ShelfBuilder<'a, 'k> {
         documents: impl Iterator<Item = io::Result<(u64, Document)>>,
         source: &dyn Source,
     ) -> io::Result<()> {
-        let pairs = |document: &Document| document.extent.as_ref().map_or(0, |extent| extent.pairs as usize);
-        let weight = |(_, document): &(_, _)| (BYTES_A_PAIR * pairs(document)).max(Scratch::MEMORY / BATCH);
+        let runs = |document: &Document| document.extent.as_ref().map_or(0, |extent| extent.runs as usize);
+        let weight = |(_, document): &(_, _)| (BYTES_A_RUN * runs(document)).max(Scratch::MEMORY / BATCH);
         documents
             .process_results(|all| batches(all, Scratch::MEMORY, weight).try_for_each(|it| self.add(&it, source)))??;
 
-        let Self { mut shelf, layout, documents, binder, authorities, mut lists, filters, records, .. } = self;
+        let Self { mut shelf, layout, documents, binder, authorities, mut lists, runs, records, .. } = self;
         let (collection, page_bytes) = (shelf.collection, binder.page_bytes);
         if !records.is_empty() {
             binder.push(collection, records)?;
         }
         authorities.infer(|key, document| lists.add_one(Term::case(key), Posting { document, score: INFERRED }))?;
         shelf.steps = lists.finish(page_bytes, layout, documents, |page| binder.push(collection, page))?;
-        filters.finish(&mut shelf, |page| binder.push(collection, page))?;
+        shelf.fences = runs.finish(page_bytes, |page| binder.push(collection, page))?;
         binder.close(shelf, layout.dealt_from)
     }
 
@@ -142,7 +145,10 @@ impl<'a, 'k> ShelfBuilder<'a, 'k> {
         self.lists
             .add(&batch.iter().zip(&entries).map(|(it, entries)| (it.known.number, &entries[..])).collect_vec())?;
         let texts = batch.par_iter().filter_map(|it| Some((&it.known, it.text.as_ref()?)));
-        self.filters.add(&texts.map(|(known, text)| (known.number, text, parties(known, text))).collect::<Vec<_>>())
+        let texts = texts
+            .map(|(known, text)| (known.number, text.runs().chain(parties(known, text)).collect_vec()))
+            .collect::<Vec<_>>();
+        texts.into_iter().try_for_each(|(number, keys)| self.runs.add(number, keys))
     }
 
     fn add_record(&mut self, document: &Document) -> io::Result<()> {
@@ -176,18 +182,18 @@ impl<'a, 'k> ShelfBuilder<'a, 'k> {
     }
 }
 
-/// The pairs by which a reader judges as [`Cases::reported_at`] does, for a case that the shelf does not know.
-fn parties(citing: &Known, text: &Text) -> Vec<(u32, u32)> {
-    let (own, mut pairs) = (citing.captions(), Vec::new());
+/// The keys by which a reader judges as [`Cases::reported_at`] does, for a case that the shelf does not know.
+fn parties(citing: &Known, text: &Text) -> HashSet<u64> {
+    let (own, mut keys) = (citing.captions(), HashSet::default());
     let cited = text.mentions.iter().filter_map(|mention| {
         let caption = mention.caption.as_ref().filter(|caption| !own.contains(caption));
         Some((Term::citation(&mention.citation.as_ref()?.key()?), caption))
     });
     for (citation, captions) in cited.into_group_map().into_iter().filter(|(_, all)| !all.contains(&None)) {
-        let words = captions.into_iter().flatten().flat_map(|caption| caption.words()).chain([""]);
-        pairs.extend(words.map(|word| (citation.with_party(""), citation.with_party(word))));
+        let words = captions.into_iter().flatten().flat_map(|caption| caption.words());
+        keys.extend(words.map(|word| Run::parties(citation).and(Run::of(word)).key()));
     }
-    pairs
+    keys
 }
 
 impl Scorer {

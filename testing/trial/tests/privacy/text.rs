@@ -47,6 +47,7 @@ fn every_planted_leak_of_a_search_is_caught() {
         caught(ONLY_NEEDED_BLOCKS, Pair::OneAndManyWords, Healthy, "queries");
         caught(UNCHECKED_EMPTY_BLOCKS, Pair::OneAndManyWords, RelaySpoilsOneSlot, "failures");
         caught(SLOW_RANKING, Pair::RareAndCommonWord, HastyReader, "time from the last reply to closing");
+        caught(SLOW_RANKING, Pair::CommonAndRarePhrase, HastyReader, "time from the last reply to closing");
         caught(REUSED_PADS, Pair::CommonAndAbsentWord, Healthy, "reused randomness");
     });
 }
@@ -55,7 +56,8 @@ fn every_planted_leak_of_a_search_is_caught() {
 fn nor_can_one_without_a_listing_by_its_round_of_records() {
     let _turn = turn();
     let stage = Stage::start_large_with_text(Path::new(TRIAL)).unwrap();
-    let (conditions, pairs) = (vec![Healthy, RelaySpoilsOneSlot], vec![Pair::CommonAndAbsentWord]);
+    let (conditions, pairs) =
+        (vec![Healthy, RelaySpoilsOneSlot], vec![Pair::CommonAndAbsentWord, Pair::CommonAndRarePhrase]);
     let experiment =
         Experiment { rounds: 48, conditions, pairs, routes: vec![Route::Relayed], ..Experiment::default() };
     let report = experiment.run(&stage, |comparison| println!("{comparison}")).unwrap();
