@@ -43,7 +43,8 @@ The texts are 150 sentences each, drawn from a few thousand. At rest a new docum
 | The purge, s | 34 | 25 | 111 | 89 | 332 | **479** |
 
 The runs at 5,000 were one after the other, and are not in the raw file. During the last column's purge other tests took the same cores, and the librarian refused writes for a while.
-By its processor time, the indexer then made the main part twice.
+By its processor time, the indexer then made the main part twice. Run again with those cores less busy, the slowest document took 4.5 s and the purge 67 s. The earlier program was not run again.
+In one trial by hand the follower was killed once it had listed its part, and the command then did the work itself.
 
 A profile of a restart with 100,000 names gave about 1.3 µs a name for opening the catalog, and 1.7 for checking and comparing the tables. **So at ten million a restart takes about 30 s (extrapolated), and not 10.**
 The comparison could be shared among threads. The catalog alone would still take over 10 s.
@@ -61,6 +62,15 @@ The comparison could be shared among threads. The catalog alone would still take
 | The old files, the new ones and the sealed blocks are three times the index | Store blocks as they are sealed, and delete each old slice once it is merged |
 | Rewriting only the blocks that have a document's words would take seconds | It would show which those are, and so confirm a guessed sentence. Rewriting a random eighth of the others too would not hide 30 runs |
 | All of the index is stored again, at 70 to 109 MB/s | 15 minutes need an index of under 63 to 98 GB, and no time for anything else |
+
+We timed the core of a sweep on the sorted sets of runs that can replace the filters (branch `archive/sweep-timing`): one thread, in memory, once, on a busy machine. The 538 texts are real, and the larger sets repeat them, which flatters both rows.
+
+| Processor time for a text, µs | 538 texts | 4,304 | 17,216 |
+| --- | --- | --- | --- |
+| Sorting cached texts' runs in two batches, and merging those | 1,230 | 810 | 670 |
+| Merging with a hundredth more, dropping a hundredth, and renumbering | 540 | 240 | 210 |
+
+**So a sweep gains only two or three times there.** At ten million the runs alone take 35 to 90 processor-minutes (extrapolated), and 15 minutes need all threads at work from start to end.
 
 In order, that is: keep a part's sorted stems, runs and mentions beside its tables. Build every part from those and the new texts, in ranges of keys on all threads. Delete the cache. Then let a killed build resume.
 Until then a kill, or one write that the librarian refuses, begins the main part again.
