@@ -91,8 +91,7 @@ This was not measured with a large class. By calculation it does not yet carry 2
 
 ## Rebuilding six at once
 
-Each of six wiped servers still has every stripe's 24 pieces fetched for itself. To fetch them once, choose the helper by the root, have all six go through their backlogs in the order of the roots,
-and let a helper keep the pieces of its last few stripes, and rebuild from those outside its pace. That was not built.
+In the runs above, each of six wiped servers had every stripe's 24 pieces fetched for itself. They are now [fetched once](rebuilding-once.md).
 
 ## What we got wrong
 

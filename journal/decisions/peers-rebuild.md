@@ -1,6 +1,6 @@
 # Peers rebuild for a wiped server
 
-> **Superseded in part.** A crowded helper no longer refuses. Rebuilding has [a share](one-schedule.md) of its time.
+> **Superseded in part.** A crowded helper no longer refuses. Rebuilding has [a share](one-schedule.md) of its time, and a stripe is [fetched once](rebuilding-once.md) for all who lack it.
 
 ## The problem
 

@@ -37,11 +37,23 @@ impl Scheme {
 
     /// The piece of `share`, from those of `seats` other shares. Pieces of unequal lengths, or of none, give an empty one.
     pub fn rebuild(&self, known: &[(usize, &[u8])], share: usize) -> Vec<u8> {
+        self.rebuild_each(known, &[share]).remove(0)
+    }
+
+    /// The same for several shares, in one pass over the known pieces. Those may include some of `shares`.
+    pub fn rebuild_each(&self, known: &[(usize, &[u8])], shares: &[usize]) -> Vec<Vec<u8>> {
         let (points, pieces) = self.points_and_pieces(known);
         if pieces.iter().any(|piece| piece.is_empty() || piece.len() != pieces[0].len()) {
-            return Vec::new();
+            return vec![Vec::new(); shares.len()];
         }
-        product(&lagrange(&points, [self.alpha(share)].into_iter()), &pieces, pieces[0].len())
+        let row = |point: u8| match points.contains(&point) {
+            true => points.iter().map(|&other| u8::from(other == point)).collect(),
+            false => lagrange(&points, [point].into_iter()),
+        };
+        let matrix = Vec::from_iter(shares.iter().flat_map(|&share| row(self.alpha(share))));
+        let mut rebuilt = vec![vec![0; pieces[0].len()]; shares.len()];
+        multiply_add(&matrix, &pieces, &mut Vec::from_iter(rebuilt.iter_mut().map(Vec::as_mut_slice)));
+        rebuilt
     }
 
     /// A stripe's documents, given each one's length and the pieces of `seats` shares.

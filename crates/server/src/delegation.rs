@@ -1,139 +1,167 @@
-//! Having peers rebuild a backlog of pieces, and doing the same for them.
+//! Having peers rebuild a backlog of pieces (journal/decisions/rebuilding-once.md). [`crate::helping`] is the other end.
 //!
 //! Rebuilding a piece takes as many others as a stripe has seats. A peer fetches those and sends only the result, so the
 //! traffic and the work are spread over all servers. Each result is checked against its root like any other piece.
 //!
-//! This only adds speed. `repair` and `volumes` go on through the same backlog from its other end, and wait for no peer here.
+//! This only adds speed. `repair` and `volumes` go through the same backlog, and rest only while pieces do come from here.
 
-use std::sync::Arc;
+mod helpers;
+
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use lanternfold_protocol::catalog::Piece;
-use lanternfold_protocol::messages::{GetPiece, Rebuild};
-use lanternfold_protocol::timing::{CHORE_PAUSE, LINK_PATIENCE, RETRY_PAUSE, USUAL_CALL};
-use lanternfold_protocol::trust::Digest;
-use lanternfold_protocol::{Account, Peer, Refusal, offload};
-use parking_lot::Mutex;
+use lanternfold_protocol::messages::{GetPiece, Rebuild, Rebuilt};
+use lanternfold_protocol::timing::{LARGE_CALL, RETRY_PAUSE, STRAGGLER_LIMIT};
+use lanternfold_protocol::{Refusal, offload};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use self::helpers::{Errand, Helpers};
 use crate::Server;
-use crate::repair::rebuild;
-use crate::scan::Traffic;
-use crate::work::in_background;
+use crate::inventory::{Backlog, Tier};
 
-/// What a server fetches for all of its peers together. So 33 of them rebuild 110 MB a second.
-const BYTES_PER_SECOND: f64 = 80e6;
 /// A server rebuilds fewer by itself within a few seconds.
 const SMALLEST_BACKLOG: usize = 48;
-/// A round lasts about ten seconds, so a peer that stalls over its last piece costs little.
-const IN_A_ROUND: usize = 4096;
 /// With workers the shard need not fit in memory, so the disk sets the pace once so many files wait for it.
-const MOST_UNSAVED: usize = 512;
-/// A peer that has no time is left alone for twice as long each time, up to so many pauses.
-const MOST_PAUSES: u32 = 16;
+const MOST_UNSAVED: usize = 1024;
+/// They share one sync of the folder, and one of the disk's threads.
+const VOLUMES_IN_A_WRITE: usize = 64;
+const BYTES_BETWEEN_REPORTS: usize = 256 << 20;
 
-/// When a server may begin to rebuild another piece for a peer. They are served in the order in which they came.
+/// Until when the server's own repair rests, by tier. Each piece that a peer brings is worth a short rest, for its tier and
+/// the later ones. So peers that drip or stall leave no tier slower than ten pieces a second.
 #[derive(Default)]
-pub(crate) struct Pace {
-    line: tokio::sync::Mutex<()>,
-    rested_at: Mutex<Option<Instant>>,
+pub(crate) struct Relief([Option<Instant>; Tier::ALL.len()]);
+
+/// What has come since the last line in the log.
+struct Report {
+    since: Instant,
+    pieces: usize,
+    bytes: usize,
+}
+
+impl Relief {
+    pub fn covers(&self, tier: Tier) -> bool {
+        self.0[tier as usize] > Some(Instant::now())
+    }
+
+    fn note_piece(&mut self, tier: Tier) {
+        let now = Instant::now();
+        for until in &mut self.0[tier as usize..] {
+            *until = Some((until.unwrap_or(now).max(now) + RETRY_PAUSE).min(now + LARGE_CALL));
+        }
+    }
+}
+
+impl Report {
+    fn new() -> Self {
+        Self { since: Instant::now(), pieces: 0, bytes: 0 }
+    }
+
+    fn log(&mut self, to_go: usize) {
+        let Self { since, pieces, bytes } = std::mem::replace(self, Self::new());
+        if pieces > 0 {
+            let mb_per_second = bytes as u128 / since.elapsed().as_micros().max(1);
+            tracing::info!(pieces, bytes, mb_per_second, to_go, "peers have rebuilt pieces");
+        }
+    }
 }
 
 impl Server {
     /// For ever.
     pub(crate) async fn delegate(&self) {
         loop {
-            let backlog = self.backlog();
-            if backlog.len() < SMALLEST_BACKLOG {
-                sleep(CHORE_PAUSE).await;
-                continue;
+            self.until(|inventory| (inventory.backlog() >= SMALLEST_BACKLOG).then_some(())).await;
+            if self.is_rebuilding.load(Relaxed) {
+                // The folder may have lost everything, and a start refuses one that has pieces and no head.
+                self.scrub_head().await;
+                self.delegate_backlog().await;
             }
-            // The folder may have lost everything, and a start refuses one that has volumes and no head.
-            self.scrub_head().await;
-            let (members, backlog) = (self.members(), Mutex::new(backlog.into_iter()));
-            let peers = members.servers.iter().filter(|peer| peer.node.key != self.key.public());
-            let peers = peers.filter(|peer| !peer.health().is_lost());
-            join_all(peers.map(|peer| self.delegate_to(peer, &backlog))).await;
             sleep(RETRY_PAUSE).await;
         }
     }
 
-    /// The shard comes first, since queries need it.
-    fn backlog(&self) -> Vec<Digest> {
-        if !self.is_rebuilding.load(Relaxed) {
-            return Vec::new();
-        }
-        let inventory = self.inventory.lock();
-        inventory.gaps.last_in_line().chain(inventory.volumes.overdue()).take(IN_A_ROUND).collect()
-    }
-
-    /// One piece at a time. What the peer fails at is left for the next round.
-    async fn delegate_to(&self, peer: &Peer, backlog: &Mutex<impl ExactSizeIterator<Item = Digest>>) {
-        let (next, mut pauses) = (|| backlog.lock().next().filter(|_| self.is_rebuilding.load(Relaxed)), 0);
-        while let Some(root) = next() {
-            pauses = match self.take_from(peer, root).await {
-                Ok(()) => 0,
-                Err(Refusal::Busy | Refusal::TimedOut) => (2 * pauses).clamp(1, MOST_PAUSES),
-                Err(_) => 1,
-            };
-            for _ in (0..pauses).take_while(|&paused| paused == 0 || backlog.lock().len() > 0) {
-                sleep(CHORE_PAUSE).await;
+    /// Returns once nothing is under way, and too little is left to be worth the peers' while.
+    async fn delegate_backlog(&self) {
+        let (mut helpers, mut report) = (Helpers::new(self.scheme.servers), Report::new());
+        let (mut calls, mut writes, mut volumes) = (FuturesUnordered::new(), FuturesUnordered::new(), Vec::new());
+        let mut next_round = Instant::now();
+        loop {
+            // Those to find more work for.
+            let mut shares = 0..0;
+            tokio::select! {
+                biased;
+                () = sleep_until(next_round) => {
+                    let backlog = self.inventory.lock().backlog();
+                    if backlog < SMALLEST_BACKLOG && helpers.are_idle() {
+                        return report.log(backlog);
+                    }
+                    helpers.deal();
+                    (shares, next_round) = (0..self.scheme.servers, Instant::now() + RETRY_PAUSE);
+                }
+                Some(written) = writes.next() => Vec::into_iter(written).for_each(|it| helpers.finish(it)),
+                Some((errand, outcome)) = calls.next() => {
+                    let (errand, outcome): (Errand, Result<Rebuilt, Refusal>) = (errand, outcome);
+                    shares = errand.helper..errand.helper + 1;
+                    match outcome {
+                        Ok(Rebuilt { piece, in_stock }) => {
+                            helpers.note_reply(errand, in_stock);
+                            self.relief.lock().note_piece(errand.tier);
+                            (report.pieces, report.bytes) = (report.pieces + 1, report.bytes + piece.data.len());
+                            if errand.tier == Tier::Volumes {
+                                volumes.push((errand, piece));
+                            } else {
+                                if self.inventory.lock().gaps.has(&errand.root) {
+                                    self.fill_gap(errand.root, piece);
+                                }
+                                helpers.finish(errand);
+                            }
+                        }
+                        Err(refusal) => {
+                            tracing::debug!(%refusal, helper = errand.helper, "a peer has not rebuilt a piece");
+                            helpers.note_failure(errand);
+                        }
+                    }
+                }
+            }
+            if writes.is_empty() && !volumes.is_empty() {
+                writes.push(self.save_rebuilt(Vec::from_iter(volumes.drain(..volumes.len().min(VOLUMES_IN_A_WRITE)))));
+            }
+            let inventory = self.inventory.lock();
+            if self.is_rebuilding.load(Relaxed) && inventory.unsaved.len() + volumes.len() <= MOST_UNSAVED {
+                for share in shares {
+                    while let Some(errand) = helpers.next(share, &*inventory) {
+                        calls.push(self.send(errand, !inventory.is_needed));
+                    }
+                }
+            }
+            if report.bytes >= BYTES_BETWEEN_REPORTS {
+                report.log(inventory.backlog());
             }
         }
     }
 
-    async fn take_from(&self, peer: &Peer, root: Digest) -> Result<(), Refusal> {
-        let is_a_gap = || self.inventory.lock().gaps.current().contains(&root);
-        let is_a_volume = || self.inventory.lock().volumes.is_missing(&root);
-        while self.inventory.lock().unsaved.len() > MOST_UNSAVED {
-            sleep(RETRY_PAUSE).await;
-        }
-        if !is_a_gap() && !is_a_volume() {
-            return Ok(());
-        }
-        let (share, can_wait) = (self.share, self.inventory.lock().can_wait_for(&root));
-        let call = peer.call(Rebuild(GetPiece { root, share, can_wait }));
-        let piece = timeout(LINK_PATIENCE, call).await.map_err(|_| Refusal::TimedOut)??;
-        let piece = offload(move || piece.is(&root, share).then_some(piece)).await.ok_or(Refusal::Malformed)?;
-        if is_a_gap() {
-            self.fill_gap(root, piece);
-        } else if is_a_volume() {
-            self.save_volumes(vec![piece], Vec::new()).await?;
-        }
-        Ok(())
+    /// The piece in the reply has been checked.
+    async fn send(&self, errand: Errand, can_wait: bool) -> (Errand, Result<Rebuilt, Refusal>) {
+        let (Errand { root, helper, .. }, share, members) = (errand, self.share, self.members());
+        let call = async {
+            let call = members.servers[helper].call(Rebuild(GetPiece { root, share, can_wait }));
+            let reply = timeout(STRAGGLER_LIMIT, call).await.map_err(|_| Refusal::TimedOut)??;
+            offload(move || reply.piece.is(&root, share).then_some(reply)).await.ok_or(Refusal::Malformed)
+        };
+        (errand, call.await)
     }
 
-    /// The other end. A caller may be hostile, so the pace is set here, before the work.
-    pub(crate) async fn rebuild_for(&self, account: &Arc<Account>, wanted: GetPiece) -> Result<Piece, Refusal> {
-        if wanted.share >= self.scheme.servers {
-            return Err(Refusal::Invalid(format!("there is no share {}", wanted.share)));
+    /// Writes those that are still missing, and hands all the errands back.
+    async fn save_rebuilt(&self, volumes: Vec<(Errand, Piece)>) -> Vec<Errand> {
+        self.scrub_head().await;
+        let errands = volumes.iter().map(|&(errand, _)| errand).collect();
+        let is_missing = |(errand, _): &(Errand, Piece)| self.inventory.lock().lacks(errand.tier, errand.root);
+        let pieces = Vec::from_iter(volumes.into_iter().filter(is_missing).map(|(_, piece)| piece));
+        if !pieces.is_empty() && self.save_volumes(pieces, Vec::new()).await.is_err() {
+            self.is_rebuilding.store(false, Relaxed);
         }
-        let (_turn, Pace { line, rested_at }) = (account.take_turn().await, &self.pace_for_peers);
-        let rest = |time: Duration| {
-            let at = &mut *rested_at.lock();
-            *at = Some(Instant::now() + time).max(*at);
-        };
-        let resting_until = || rested_at.lock().filter(|&at| at > Instant::now());
-        let first = line.lock().await;
-        while let Some(at) = resting_until() {
-            sleep_until(at).await;
-        }
-        rest(Duration::from_secs_f64((self.scheme.seats * self.scheme.slot_bytes) as f64 / BYTES_PER_SECOND));
-        drop(first);
-        // If its own pieces are slow to go out, so are the others', and to ask for more would only lengthen their lines.
-        let turn = async {
-            if wanted.can_wait {
-                self.work.serving.pay(Traffic::default()).await;
-            }
-            self.pay_for_a_rebuild(wanted.can_wait).await;
-        };
-        timeout(USUAL_CALL, turn).await.map_err(|_| Refusal::Busy)?;
-        let began = Instant::now();
-        let piece = in_background(rebuild(&self.members(), wanted, |_| {})).await?;
-        // So a line or a processor that is too slow for the pace is left to readers for half of the time.
-        rest(began.elapsed().min(CHORE_PAUSE));
-        Ok(piece)
+        errands
     }
 }

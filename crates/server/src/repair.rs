@@ -9,14 +9,15 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use lanternfold_net::gather::quorum::{any_of, first_of};
-use lanternfold_net::gather::{fetch_piece, stripe_pieces_noting};
+use lanternfold_net::gather::{Laggards, fetch_piece, stripe_pieces_noting};
 use lanternfold_protocol::catalog::Piece;
-use lanternfold_protocol::messages::{GetPiece, GetStatus, State};
+use lanternfold_protocol::messages::{GetStatus, State};
 use lanternfold_protocol::timing::{
     CHORE_PAUSE, LARGE_CALL, QUERY_LIFETIME, RETRY_PAUSE, STRAGGLER_LIMIT, USUAL_CALL, WATCH_PAUSE,
 };
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Members, Peer, Refusal, offload};
+use lanternfold_scheme::Scheme;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -89,11 +90,11 @@ impl Server {
         }
     }
 
-    /// Waits until this server can spare what it takes to rebuild one piece.
-    pub(crate) async fn pay_for_a_rebuild(&self, can_wait: bool) {
+    /// Waits until this server can spare what it takes to rebuild one stripe's pieces, of this length, and send so many on.
+    pub(crate) async fn pay_for_a_rebuild(&self, can_wait: bool, sent: usize, piece_bytes: usize) {
         let chores = if can_wait { &self.work.repair } else { &self.work.urgent_repair };
         // Each piece is also hashed and multiplied.
-        chores.pay(Traffic::of(self.scheme.seats, self.scheme.slot_bytes * 3 / 2)).await;
+        chores.pay(Traffic::of(self.scheme.seats + sent, piece_bytes * 3 / 2)).await;
     }
 
     /// `piece` must have been checked against `root`.
@@ -106,7 +107,7 @@ impl Server {
     }
 
     fn next_gap(&self, started: &BTreeSet<Digest>, leisure: bool) -> Option<Digest> {
-        self.inventory.lock().gaps.next(started, leisure)
+        self.inventory.lock().gaps.next(started, leisure, |tier| self.relief.lock().covers(tier))
     }
 
     /// Our piece under `root`, checked, and the bytes that it took to get it.
@@ -150,9 +151,13 @@ impl Server {
         }
         let refusers = Mutex::new(Vec::new());
         let can_wait = self.inventory.lock().can_wait_for(&root);
-        self.pay_for_a_rebuild(can_wait).await;
-        let piece =
-            rebuild(members, GetPiece { root, share: self.share, can_wait }, |share| refusers.lock().push(share)).await;
+        self.pay_for_a_rebuild(can_wait, 0, self.scheme.slot_bytes).await;
+        let (scheme, shares, has_refused) = (self.scheme, [self.share], |share| refusers.lock().push(share));
+        let piece = async {
+            let pieces = stripe_pieces_noting(members, root, can_wait, &Laggards::default(), has_refused).await?;
+            Ok(offload(move || rebuilt(&scheme, root, &pieces, &shares)).await.pop().ok_or(Refusal::Malformed)?.1)
+        };
+        let piece = piece.await;
         let (refusers, mut shortfalls) = (refusers.into_inner(), self.shortfalls.lock());
         if self.scheme.servers - refusers.len() < self.scheme.seats {
             let bytes = size_of::<(Digest, Shortfall)>() + size_of_val(&refusers[..]);
@@ -168,20 +173,15 @@ impl Server {
     }
 }
 
-/// The piece of `share` under `root`, from the other shares' pieces, and checked.
-pub(crate) async fn rebuild(
-    members: &Members,
-    GetPiece { root, share, can_wait }: GetPiece,
-    has_refused: impl Fn(usize),
-) -> Result<Piece, Refusal> {
-    let (scheme, pieces) = (members.roster.scheme, stripe_pieces_noting(members, root, can_wait, has_refused).await?);
-    offload(move || {
-        let known: Vec<_> = pieces.iter().map(|(share, piece)| (*share, &piece.data[..])).collect();
-        let piece = match pieces.iter().find(|(other, _)| *other == share) {
-            Some((_, copy)) => copy.clone(),
-            None => Piece { label: pieces[0].1.label.clone(), data: scheme.rebuild(&known, share).into() },
-        };
-        if piece.is(&root, share) { Ok(piece) } else { Err(Refusal::Malformed) }
-    })
-    .await
+/// The pieces of `shares` under `root`, in that order, from the checked `pieces` of enough shares. One that fails its check is left out.
+pub(crate) fn rebuilt(
+    scheme: &Scheme,
+    root: Digest,
+    pieces: &[(usize, Piece)],
+    shares: &[usize],
+) -> Vec<(usize, Piece)> {
+    let known = Vec::from_iter(pieces.iter().map(|(share, piece)| (*share, &piece.data[..])));
+    let labelled = |data: Vec<u8>| Piece { label: pieces[0].1.label.clone(), data: data.into() };
+    let rebuilt = shares.iter().copied().zip(scheme.rebuild_each(&known, shares).into_iter().map(labelled));
+    rebuilt.filter(|(share, piece)| piece.is(&root, *share)).collect()
 }

@@ -36,7 +36,7 @@ pub use loss::{is_lost, scarce_roots};
 pub use outage::{heard_lately, shortfall, until_all_are_silent, until_enough_are_up};
 pub use past::{Doubt, Past, Salvaged, Sought};
 pub use peers::call_in_time;
-pub use pieces::{fetch_piece, read_stripe, read_volume, stripe_pieces, stripe_pieces_noting};
+pub use pieces::{Laggards, fetch_piece, read_stripe, read_volume, stripe_pieces, stripe_pieces_noting};
 pub use records::ServerRecords;
 pub use reminders::Reminders;
 pub use remnant::Remnant;

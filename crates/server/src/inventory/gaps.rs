@@ -1,13 +1,14 @@
 //! The pieces of snapshots that have not come yet, kept in order, since an empty disk has as many as the shard has pieces.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use lanternfold_protocol::timing::RETRY_PAUSE;
 use lanternfold_protocol::trust::Digest;
 use tokio::time::Instant;
 
-use super::{GRACE, LocalPiece};
+use super::{GRACE, LocalPiece, Tier};
 use crate::scan::View;
 
 const GRACE_WHILE_A_QUERY_WAITS: Duration = Duration::from_millis(40);
@@ -17,8 +18,10 @@ pub struct Gaps {
     all: BTreeMap<Digest, Gap>,
     /// Those of the newest snapshot.
     current: BTreeSet<Digest>,
-    /// By whether a try has failed, whether a query waits and whether it is current; and then by when they are due.
-    queues: BTreeMap<[bool; 3], BTreeSet<(Instant, Digest)>>,
+    /// The same, by tier.
+    tiers: [BTreeSet<Digest>; 2],
+    /// By when they are due, in the order in which they are fetched.
+    queues: BTreeMap<Kind, BTreeSet<(Instant, Digest)>>,
     by_age: BTreeSet<(u64, Digest)>,
     added: u64,
 }
@@ -31,19 +34,27 @@ struct Gap {
     noticed: Instant,
     /// When to fetch it.
     due: Instant,
+    kind: Kind,
+}
+
+/// The lowest is fetched first. Pieces that are lost are always due again, and must not keep the others from being rebuilt.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Kind {
     has_failed: bool,
-    is_urgent: bool,
-    is_current: bool,
+    /// No query waits for it.
+    can_wait: bool,
+    is_displaced: bool,
+    tier: Tier,
 }
 
 impl Gaps {
     /// The newest snapshot has this piece in this stripe.
     pub fn add(&mut self, root: Digest, stripe: usize, seen_at: u64) {
-        let (noticed, is_current) = (Instant::now(), true);
-        let new =
-            Gap { stripe, seen_at, noticed, due: noticed + GRACE, has_failed: false, is_urgent: false, is_current };
+        let kind = Kind { has_failed: false, can_wait: true, is_displaced: false, tier: Tier::Documents };
+        let noticed = Instant::now();
+        let mut gap = self.take(root).unwrap_or(Gap { stripe, seen_at, noticed, due: noticed + GRACE, kind });
+        (gap.stripe, gap.seen_at, gap.kind.is_displaced) = (stripe, seen_at, false);
         self.added += 1;
-        let gap = self.take(root).map_or(new, |known| Gap { stripe, seen_at, is_current, ..known });
         self.put(root, gap);
     }
 
@@ -53,23 +64,29 @@ impl Gaps {
 
     /// The newest snapshot no longer has it, so it is fetched only for a query.
     pub fn note_displaced(&mut self, root: Digest) {
-        self.update(root, |gap| Gap { is_current: false, ..gap });
+        self.update(root, |gap| gap.kind.is_displaced = true);
+    }
+
+    pub fn note_of_index(&mut self, root: Digest) {
+        if self.tiers[Tier::Documents as usize].contains(&root) {
+            self.update(root, |gap| gap.kind.tier = Tier::Index);
+        }
     }
 
     pub fn note_failure(&mut self, root: Digest) {
-        self.update(root, |gap| Gap { due: Instant::now() + RETRY_PAUSE, has_failed: true, ..gap });
+        self.update(root, |gap| (gap.due, gap.kind.has_failed) = (Instant::now() + RETRY_PAUSE, true));
     }
 
     /// A query waits for it.
     pub fn hurry(&mut self, root: Digest) {
-        if self.all.get(&root).is_some_and(|gap| !gap.is_urgent) {
-            let sooner = |gap: Gap| gap.due.min(gap.noticed + GRACE_WHILE_A_QUERY_WAITS);
-            self.update(root, |gap| Gap { is_urgent: true, due: sooner(gap), ..gap });
+        if self.all.get(&root).is_some_and(|gap| gap.kind.can_wait) {
+            let sooner = |gap: &Gap| gap.due.min(gap.noticed + GRACE_WHILE_A_QUERY_WAITS);
+            self.update(root, |gap| (gap.due, gap.kind.can_wait) = (sooner(gap), false));
         }
     }
 
     pub fn is_urgent(&self, root: &Digest) -> bool {
-        self.all.get(root).is_some_and(|gap| gap.is_urgent)
+        self.all.get(root).is_some_and(|gap| !gap.kind.can_wait)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -83,13 +100,23 @@ impl Gaps {
 
     /// How many of those a try has failed to fetch.
     pub fn failed(&self) -> usize {
-        self.queues.iter().filter(|(kind, _)| matches!(kind, [true, _, true])).map(|(_, queue)| queue.len()).sum()
+        let failed = self.queues.iter().filter(|(kind, _)| kind.has_failed && !kind.is_displaced);
+        failed.map(|(_, queue)| queue.len()).sum()
+    }
+
+    /// How many of those are of this tier, which is not that of volumes.
+    pub fn count(&self, tier: Tier) -> usize {
+        self.tiers[tier as usize].len()
+    }
+
+    /// Those of that tier among `roots` that have had their time to come by themselves.
+    pub fn due(&self, tier: Tier, roots: RangeInclusive<Digest>) -> impl DoubleEndedIterator<Item = Digest> {
+        self.tiers[tier as usize].range(roots).copied().filter(|root| self.all[root].due <= Instant::now())
     }
 
     /// Whether the newest snapshot lacks a piece that is not merely on its way.
     pub fn is_lagging(&self) -> bool {
-        let mut firsts =
-            self.queues.iter().filter(|([.., is_current], _)| *is_current).filter_map(|(_, it)| it.first());
+        let mut firsts = self.queues.iter().filter(|(kind, _)| !kind.is_displaced).filter_map(|(_, it)| it.first());
         self.failed() > 0 || firsts.any(|&(due, _)| due < Instant::now())
     }
 
@@ -108,32 +135,32 @@ impl Gaps {
         written.rfind(|(_, root)| self.all[root].is_in(root, view)).map(|&(seen_at, _)| seen_at)
     }
 
-    /// One that is due and not `started`. Without `leisure`, only one that a query waits for.
-    ///
-    /// Pieces that are lost are always due again, and must not keep the others from being rebuilt, so they come last.
-    pub fn next(&self, started: &BTreeSet<Digest>, leisure: bool) -> Option<Digest> {
-        let kinds = [false, true].map(|failed| [[failed, true, true], [failed, true, false], [failed, false, true]]);
-        let queues = kinds.as_flattened().iter().filter(|[_, is_urgent, _]| *is_urgent || leisure);
-        let (queues, now) = (queues.filter_map(|kind| self.queues.get(kind)), Instant::now());
+    /// One that is due and not `started`. Without `leisure`, only one that a query waits for. Peers are seeing to the newest
+    /// snapshot's pieces of the tiers that are `helped`.
+    pub fn next(&self, started: &BTreeSet<Digest>, leisure: bool, helped: impl Fn(Tier) -> bool) -> Option<Digest> {
+        let is_wanted = |kind: &Kind| match kind.is_displaced {
+            true => !kind.can_wait,
+            false => (leisure || !kind.can_wait) && !helped(kind.tier),
+        };
+        let queues = self.queues.iter().filter(|(kind, _)| is_wanted(kind)).map(|(_, queue)| queue);
+        let now = Instant::now();
         let due = queues.flat_map(|queue| queue.iter().take_while(|&&(due, _)| due <= now));
         due.map(|&(_, root)| root).find(|root| !started.contains(root))
     }
 
-    /// Those that are due, that no query waits for and that no try has failed at. [`Self::next`] comes to the first of them last.
-    pub fn last_in_line(&self) -> impl Iterator<Item = Digest> {
-        let (queue, due) = (self.queues.get(&[false, false, true]), ..(Instant::now(), Digest::default()));
-        queue.into_iter().flat_map(move |queue| queue.range(due).rev()).map(|&(_, root)| root)
-    }
-
-    fn update(&mut self, root: Digest, change: impl FnOnce(Gap) -> Gap) {
-        if let Some(gap) = self.take(root) {
-            self.put(root, change(gap));
+    fn update(&mut self, root: Digest, change: impl FnOnce(&mut Gap)) {
+        if let Some(mut gap) = self.take(root) {
+            change(&mut gap);
+            self.put(root, gap);
         }
     }
 
     fn put(&mut self, root: Digest, gap: Gap) {
         self.all.insert(root, gap);
-        self.current.extend(gap.is_current.then_some(root));
+        if !gap.kind.is_displaced {
+            self.current.insert(root);
+            self.tiers[gap.kind.tier as usize].insert(root);
+        }
         self.queue_of(gap).insert((gap.due, root));
         self.by_age.insert((gap.seen_at, root));
     }
@@ -141,13 +168,14 @@ impl Gaps {
     fn take(&mut self, root: Digest) -> Option<Gap> {
         let gap = self.all.remove(&root)?;
         self.current.remove(&root);
+        self.tiers[gap.kind.tier as usize].remove(&root);
         self.queue_of(gap).remove(&(gap.due, root));
         self.by_age.remove(&(gap.seen_at, root));
         Some(gap)
     }
 
     fn queue_of(&mut self, gap: Gap) -> &mut BTreeSet<(Instant, Digest)> {
-        self.queues.entry([gap.has_failed, gap.is_urgent, gap.is_current]).or_default()
+        self.queues.entry(gap.kind).or_default()
     }
 }
 
@@ -170,7 +198,7 @@ mod tests {
         let order = |gaps: &Gaps, leisure| {
             let mut started = BTreeSet::new();
             Vec::from_iter(std::iter::from_fn(|| {
-                gaps.next(&started, leisure).inspect(|&root| _ = started.insert(root))
+                gaps.next(&started, leisure, |_| false).inspect(|&root| _ = started.insert(root))
             }))
         };
         assert!(order(&gaps, true).is_empty() && !gaps.is_lagging());

@@ -8,10 +8,12 @@ use crate::store::File;
 
 impl Inventory {
     /// What we tell others about snapshot `id`. Nothing, while the shard is still being loaded.
-    pub fn holdings(&self, id: SnapshotId) -> Option<Holdings> {
+    pub fn holdings(&mut self, id: SnapshotId) -> Option<Holdings> {
         self.applied()?;
+        let volume = self.volumes.newest_lacking(id.number, |root| self.leftovers.seen_at(File::Volume(root)));
         let snapshot = self.snapshots.iter().find(|snapshot| snapshot.id == id && !snapshot.lacks_a_volume);
-        let whole_since = snapshot.map(|snapshot| self.newest_lacking(snapshot).map_or(0, |number| number + 1));
+        let whole_since =
+            snapshot.map(|snapshot| self.newest_lacking(snapshot).max(volume).map_or(0, |number| number + 1));
         Some(Holdings { whole_since, staged: self.staged_after(id), given_up_at: self.given_up_at })
     }
 
@@ -82,10 +84,9 @@ impl Inventory {
         stripes.map(File::Piece).chain(volumes.map(File::Volume))
     }
 
-    /// The newest commit that may have written something of `snapshot` that is not on disk here.
+    /// The newest commit that may have written something of `snapshot` that is not on disk here, volumes apart.
     fn newest_lacking(&self, snapshot: &Snapshot) -> Option<u64> {
-        let files = self.volumes.lacking().map(File::Volume);
-        let written = files.chain(self.unsaved.iter().copied()).map(|file| match file {
+        let written = self.unsaved.iter().map(|&file| match file {
             File::Manifest(id) => id.number,
             _ => self.leftovers.seen_at(file),
         });

@@ -19,6 +19,10 @@ impl Usage {
         self.spare.remove(&root);
     }
 
+    pub fn has(&self, root: &Digest) -> bool {
+        self.current.contains_key(root)
+    }
+
     /// Returns whether that leaves it spare.
     pub fn remove(&mut self, root: Digest, snapshot: u64) -> bool {
         let Entry::Occupied(mut stripes) = self.current.entry(root) else { return false };

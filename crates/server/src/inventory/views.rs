@@ -9,13 +9,23 @@ use lanternfold_protocol::trust::Digest;
 use super::{Gaps, Inventory, LocalPiece};
 use crate::scan::View;
 
+/// Each snapshot looks for no more of the pieces that it lacks at a time, or every commit would cost as much as the backlog.
+const AWAITED_AT_ONCE: usize = 1024;
+
 /// One region at one snapshot.
 #[derive(Default)]
 pub struct RegionView {
     pub view: Arc<View<LocalPiece>>,
-    /// Its pieces that may not have come, as of a count of [`Gaps::added`]. A server that lacks much of another region would
-    /// otherwise go through all of that for each query.
-    lacking: Option<(u64, BTreeSet<Digest>)>,
+    /// A server that lacks much of another region would otherwise go through all of that for each query.
+    lacking: Option<Awaited>,
+}
+
+/// Pieces of a region that may not have come.
+struct Awaited {
+    /// As of this count of [`Gaps::added`].
+    added: u64,
+    roots: BTreeSet<Digest>,
+    is_all: bool,
 }
 
 /// By region.
@@ -36,14 +46,22 @@ impl RegionView {
         if gaps.is_empty() {
             return Vec::new();
         }
-        self.lacking.take_if(|(added, _)| *added != gaps.added());
-        let awaited = || self.view.pieces().filter(|piece| !piece.has_come()).map(|piece| piece.root).collect();
-        let (_, roots) = self.lacking.get_or_insert_with(|| (gaps.added(), awaited()));
+        self.lacking.take_if(|awaited| awaited.added != gaps.added());
+        let look = || {
+            let roots = self.view.pieces().filter(|piece| !piece.has_come() && gaps.has(&piece.root));
+            let roots = Vec::from_iter(roots.map(|piece| piece.root).take(AWAITED_AT_ONCE));
+            Awaited { added: gaps.added(), is_all: roots.len() < AWAITED_AT_ONCE, roots: BTreeSet::from_iter(roots) }
+        };
+        let awaited = self.lacking.get_or_insert_with(look);
         let mut lacking = Vec::new();
-        while let Some(root) = (lacking.len() < most).then(|| roots.pop_first()).flatten() {
+        while let Some(root) = (lacking.len() < most).then(|| awaited.roots.pop_first()).flatten() {
             lacking.extend(gaps.has(&root).then_some(root));
         }
-        roots.extend(&lacking);
+        awaited.roots.extend(&lacking);
+        if lacking.len() < most && !awaited.is_all {
+            *awaited = look();
+            return awaited.roots.iter().copied().take(most).collect();
+        }
         lacking
     }
 }
