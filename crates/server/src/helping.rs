@@ -25,8 +25,8 @@ use crate::repair::rebuilt;
 use crate::scan::Traffic;
 use crate::work::in_background;
 
-/// What a server fetches for all of its peers together. So 40 of them give each server that is empty 83 MB a second.
-const BYTES_PER_SECOND: f64 = 50e6;
+/// What a server fetches for all of its peers together. So 40 of them give each server that is empty 75 MB a second.
+const BYTES_PER_SECOND: f64 = 45e6;
 /// The same while readers wait for those servers.
 const URGENT_BYTES_PER_SECOND: f64 = 80e6;
 

@@ -32,12 +32,14 @@ pub(crate) struct Work {
 impl Work {
     pub fn new(scanner: &Scanner) -> Self {
         let chores = |weight| Chores::new(scanner, weight);
+        // Four threads need the larger share to give empty servers 60 MB a second. Fewer cannot spare that beside their readers.
+        let of_a_backlog = if scanner.threads() < 4 { 1.0 / 32.0 } else { 1.0 / 20.0 };
         Self {
             writes: Chores::prompt(scanner, 1.0 / 8.0),
             checkpoints: chores(1.0 / 32.0),
             urgent_repair: Chores::prompt(scanner, 1.0),
-            repair: chores(1.0 / 32.0),
-            serving: chores(1.0 / 32.0),
+            repair: chores(of_a_backlog),
+            serving: chores(of_a_backlog),
             short_ranges: chores(1.0 / 4.0),
             long_ranges: chores(1.0 / 8.0),
         }

@@ -184,12 +184,12 @@ fn documents_come_before_the_index_and_that_before_long_documents() {
             });
         }
         time_to_rebuild(load).await;
-        // The middle four fifths of each tier's turns.
+        // The middle half of each tier's turns. A helper that has finished its part of one tier goes on to the next.
         let turns = tiers.map(|tier| {
             let is_in = |root| [File::Piece(root), File::Volume(root)].iter().any(|it| tier.contains(&it.to_string()));
             let turns = Vec::from_iter(asked.lock().iter().enumerate().filter(|it| is_in(*it.1)).map(|it| it.0));
             assert!(turns.len() > 400, "peers rebuilt {} of {}", turns.len(), tier.len());
-            [turns[turns.len() / 10], turns[turns.len() * 9 / 10]]
+            [turns[turns.len() / 4], turns[turns.len() * 3 / 4]]
         });
         assert!(turns.as_flattened().is_sorted(), "{turns:?}");
     });
@@ -243,9 +243,10 @@ fn a_purge_takes_a_piece_out_of_a_helpers_stock_and_it_is_not_rebuilt_from_what_
         let ask = async |root, share| -> Result<Rebuilt, Refusal> {
             Ok(decode(&server.clone().handle(Rebuild(GetPiece::new(root, share)).into()).await?)?)
         };
-        let File::Piece(purged) = first_piece(load).await else { unreachable!() };
-        let other =
-            wide_rows::catalog(load).await.stripes().iter().flatten().map(|it| it.root).find(|&it| it != purged);
+        let catalog = wide_rows::catalog(load).await;
+        let slot = catalog.iter().find(|(name, _)| name.as_str() == load.name(0).as_str()).unwrap().1.slot;
+        let purged = catalog.stripes()[load.library.shape.scheme.stripe_and_seat(slot).0].as_ref().unwrap().root;
+        let other = catalog.stripes().iter().flatten().map(|it| it.root).find(|&it| it != purged);
         let in_stock = async || ask(other.unwrap(), 2).await.unwrap().in_stock.contains(&purged);
         assert!(!in_stock().await && ask(purged, 1).await.is_ok() && in_stock().await);
         admin.client.admin().purge(load.name(0)).await.unwrap();
@@ -259,7 +260,8 @@ fn a_purge_takes_a_piece_out_of_a_helpers_stock_and_it_is_not_rebuilt_from_what_
 #[test]
 fn a_server_rebuilds_for_others_at_its_own_pace_whatever_they_ask_for() {
     holds_once(real_code(16 << 10, 0), async |load| {
-        let (server, fetched) = (load.library.servers()[0].state.lock().server.clone().unwrap(), count_fetches(load));
+        let server = load.library.servers()[0].state.lock().server.clone().unwrap();
+        let fetched = count_fetches(load);
         let ask = |root, share| server.clone().handle(Rebuild(GetPiece::new(root, share)).into());
         let (File::Piece(root), unknown) = (first_piece(load).await, Digest::default()) else { unreachable!() };
         assert!(matches!(ask(root, 40).await, Err(Refusal::Invalid(_))));
