@@ -121,10 +121,10 @@ fn a_server_that_no_peer_helps_rebuilds_by_itself() {
 /// Six come back empty, so many milliseconds apart, among servers whose messages take 40 ms on average. Returns how often each
 /// stripe's pieces were fetched.
 fn fetches_of_each_stripe(apart_ms: u32, hinder: impl Fn(&[Arc<Machine>])) -> f64 {
-    const STRIPES: usize = 3000;
     let times = std::cell::Cell::new(0.0);
-    holds_once(Shape { documents: 24 * STRIPES, ..shape() }, async |load| {
+    holds_once(Shape { documents: 24 * 3000, ..shape() }, async |load| {
         let (servers, fetched, began) = (load.library.servers(), count_fetches(load), Instant::now());
+        let stripes = servers[0].drive.files().keys().filter(|name| name.starts_with("piece")).count();
         servers.iter().for_each(|server| server.replug(|cable| cable.delay = 76));
         servers[..6].iter().for_each(|server| wipe(load, server));
         hinder(&servers);
@@ -133,8 +133,8 @@ fn fetches_of_each_stripe(apart_ms: u32, hinder: impl Fn(&[Arc<Machine>])) -> f6
             sleep(SECOND / 1000 * apart_ms).await;
         }
         until_whole(&servers[..6]).await;
-        times.set(fetched.load(Relaxed) as f64 / (24 * STRIPES) as f64);
-        println!("each stripe was fetched {:.2} times, in {:?}", times.get(), began.elapsed());
+        times.set(fetched.load(Relaxed) as f64 / (24 * stripes) as f64);
+        println!("each of {stripes} stripes was fetched {:.2} times, in {:?}", times.get(), began.elapsed());
         assert!(load.person(Role::Reader).client.get(&load.name(0)).await.unwrap().liars.is_empty());
     });
     times.get()
