@@ -131,6 +131,7 @@ impl Library for Recorder {
             serves_retrievals: true,
             refuses_long_retrievals: false,
             nodes: Vec::new(),
+            scheme: Default::default(),
         };
         Ok(Status { shares: 40, shares_needed: 34, shares_up: 40, library })
     }

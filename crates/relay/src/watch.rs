@@ -34,6 +34,8 @@ impl Relay {
             let scheme = members.roster.scheme;
             (ready, ()) = tokio::join!(biased; self.look_at_servers(&members, &ready), sleep(RELAY_WATCH_PAUSE));
 
+            let missed = (0..=u8::MAX).zip(&members.servers).filter(|(_, peer)| !ready.contains_key(&peer.node.key));
+            let unreached = missed.map(|(share, _)| share).collect();
             let mut heads = Vec::from_iter(ready.values().map(|&(head, _)| head));
             let ready = heads.len();
             heads.sort_by_key(|head| head.id);
@@ -48,6 +50,7 @@ impl Relay {
                 .then(|| format!("only {ready} shares are ready, as seen from here"));
             status.state = if status.trouble.is_none() { State::Ready } else { State::Blocked };
             status.reaches_servers = 2 * ready >= scheme.servers;
+            status.unreached = unreached;
             status.head = head.or(status.head);
             status.applied = status.head.map_or(0, |head| head.number());
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use lanternfold_client::{Cause, Class, Client, Error, Options};
+use lanternfold_client::{Cause, Class, Client, Error, LibraryStatus, Options};
 use lanternfold_protocol::messages::{Call, CallRoll, Fold, Request, Retrieve, Roll};
 use lanternfold_protocol::timing::{OUTAGE_REFUSAL_DUE, REFUSAL_DUE};
 use lanternfold_protocol::trust::encoding::decode;
@@ -140,6 +140,36 @@ fn relays_that_each_miss_another_seven_serve_every_read_and_no_server_sees_the_r
         }
         Reader::new(load, true).gets_within(load, SECOND / 5).await;
         assert_eq!(readers[0].servers_called(), BTreeSet::new());
+    });
+}
+
+#[test]
+fn status_counts_the_servers_that_relays_miss_and_only_real_outages_as_such() {
+    holds_once(shape(3), async |load| {
+        let reader = Reader::new(load, false);
+        let status = async || {
+            sleep(6 * SECOND).await;
+            reader.client.tried_status().await.unwrap()
+        };
+        let relays_suffice = |status: &LibraryStatus| {
+            status.can_be_read_through(&Vec::from_iter(status.nodes.iter().filter(|node| node.role == Role::Relay)))
+        };
+        split(load, 3);
+        assert!(status().await.serves_retrievals && reader.servers_called().is_empty());
+
+        split(load, 4);
+        let different = status().await;
+        assert!(different.spare_failures == 3 && different.serves_retrievals && relays_suffice(&different));
+        assert_eq!(different.nodes.iter().filter(|node| node.is_cut_off()).count(), 3);
+        assert_eq!(reader.servers_called(), BTreeSet::from_iter((0..4).map(|share| format!("server-{share}"))));
+
+        relays(load).iter().for_each(|relay| miss(load, relay, 0..4));
+        let same = status().await;
+        assert!(same.spare_failures == 3 && same.serves_retrievals && !relays_suffice(&same));
+
+        pause(load, 0..4);
+        let outage = status().await;
+        assert!(outage.spare_failures == -1 && !outage.serves_retrievals);
     });
 }
 

@@ -164,7 +164,13 @@ fn librarians(status: &LibraryStatus) -> Option<Finding> {
 }
 
 fn pages(facts: &Facts, norm: &Norm) -> Option<Finding> {
-    let fronts = with_role(&facts.status, Role::Relay).filter(|relay| relay.front.is_some());
+    let (status, is_a_route) = (&facts.status, |node: &&NodeStatus| norm.case(facts, node).is_a_route_for_pages());
+    let routes = Vec::from_iter(status.nodes.iter().filter(is_a_route));
+    // A page adds up what relays and librarians reach, so a relay that only misses servers is not lost to it.
+    if routes.iter().any(|route| route.role == Role::Relay) && status.can_be_read_through(&routes) {
+        return None;
+    }
+    let fronts = with_role(status, Role::Relay).filter(|relay| relay.front.is_some());
     let shut = |relay| Some(Affected::new(relay, norm.case(facts, relay).why_shut_to_pages()?));
     let nodes = fronts.map(shut).collect::<Option<Vec<_>>>().filter(|nodes| !nodes.is_empty())?;
     Some(Finding {

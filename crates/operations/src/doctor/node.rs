@@ -195,9 +195,22 @@ pub const RULES: &[Rule] = &[
 impl Case<'_> {
     /// Why pages cannot use this node's front. That it does not answer us is no such reason: it need only answer their host.
     pub fn why_shut_to_pages(&self) -> Option<String> {
+        match self.node.state {
+            "ready" => self.fault_of_its_front(),
+            state => Some(self.node.trouble.clone().unwrap_or(state.into())),
+        }
+    }
+
+    /// Whether pages can use it as far as it reaches.
+    pub fn is_a_route_for_pages(&self) -> bool {
+        let runs = self.node.state == "ready" || self.node.is_cut_off();
+        self.node.front.is_some() && runs && self.fault_of_its_front().is_none()
+    }
+
+    fn fault_of_its_front(&self) -> Option<String> {
         let clock = self.node.vitals.map_or(self.now, |vitals| vitals.clock_unix_seconds);
-        if self.node.state != "ready" {
-            Some(self.node.trouble.clone().unwrap_or(self.node.state.into()))
+        if let Some(trouble) = self.node.vitals.and_then(|vitals| vitals.front_trouble()) {
+            Some(trouble.into())
         } else if self.certificate_end().is_some_and(|end| end <= self.now) {
             Some("its certificate has expired".into())
         } else if clock.abs_diff(self.now) > FRONT_CLOCK_SECONDS {

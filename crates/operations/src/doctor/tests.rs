@@ -1,3 +1,5 @@
+use std::ops::Range;
+
 use lanternfold_protocol::scanning::{Scanning, WorkerState};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::vitals::{DiskSpace, Vitals};
@@ -29,7 +31,7 @@ fn healthy() -> Facts {
         address: "host:1".into(),
         front: (role == Role::Relay).then(|| "https://host".into()),
         cell: None,
-        share: None,
+        share: (role == Role::Server).then_some(index),
         operator: (role == Role::Server).then(|| format!("firm {index}")),
         contact: None,
         state: "ready",
@@ -50,6 +52,7 @@ fn healthy() -> Facts {
         }),
         waits: Waits::of_all(&[view(Pace::Usual)]).filter(|_| role == Role::Server),
         slow_for: Vec::new(),
+        misses: Default::default(),
         archive_percent: if role == Role::Librarian { 79 } else { 0 },
         vitals: Some(Vitals {
             clock_unix_seconds: NOW,
@@ -69,6 +72,7 @@ fn healthy() -> Facts {
         serves_retrievals: true,
         refuses_long_retrievals: false,
         nodes,
+        scheme: Default::default(),
     };
     Facts { status, own_clock_unix_seconds: NOW, seen: BTreeMap::new(), provider_failure: None }
 }
@@ -91,6 +95,10 @@ impl Facts {
             (self.node(at).state, self.node(at).vitals) = ("down", None);
             self.status.spare_failures -= i64::from(at < 40);
         }
+    }
+
+    fn cut_off(&mut self, relay: usize, shares: Range<usize>) {
+        (self.node(relay).state, self.node(relay).misses) = ("blocked", shares.collect());
     }
 
     fn relays_find(&mut self, at: usize, paces: &[Pace]) {
@@ -178,6 +186,27 @@ fn each_trouble_is_found_at_its_limit_and_no_sooner() {
         ("Archive", |it| it.node(42).archive_percent = 80),
         ("!Archive", |it| it.node(43).archive_percent = 100),
         ("TextIndex 42", |it| it.node(42).unindexed_since_unix_seconds = Some(NOW - 3601)),
+    ];
+    check(cases, diagnose);
+}
+
+#[test]
+fn relays_that_miss_servers_are_an_outage_only_if_a_page_has_no_way_left() {
+    let cases: &[Case] = &[
+        ("State 40 41", |it| (it.cut_off(40, 0..7), it.cut_off(41, 7..14)).1),
+        // One decodes, and the other adds two signatures, or only one.
+        ("State 40 41", |it| (it.cut_off(40, 0..8), it.cut_off(41, 2..40)).1),
+        ("!Pages 40 41, State 40 41", |it| (it.cut_off(40, 0..8), it.cut_off(41, 1..40)).1),
+        ("!Pages 40 41, State 40 41", |it| (it.cut_off(40, 0..9), it.cut_off(41, 9..18)).1),
+        ("!Pages 40 41, State 40 41", |it| RELAYS.into_iter().for_each(|at| it.cut_off(at, 0..7))),
+        ("!Pages 40 41, State 40 41, Certificate 41", |it| {
+            (it.cut_off(40, 0..7), it.cut_off(41, 7..14), it.expire(41)).2
+        }),
+        ("!Pages 40 41, State 40 41", |it| RELAYS.into_iter().for_each(|at| it.node(at).state = "blocked")),
+        ("State 40 41", |it| {
+            it.node(42).front = it.node(40).front.clone();
+            RELAYS.into_iter().for_each(|at| it.cut_off(at, 0..40));
+        }),
     ];
     check(cases, diagnose);
 }
