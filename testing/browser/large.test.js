@@ -133,6 +133,21 @@ test("a document that the index does not have yet is recognised, and replaced on
   await sees(page, "#writes li", "Deleted. Acknowledged");
 });
 
+test("a colleague's version is not replaced unannounced by whoever has offered an earlier one", async () => {
+  const { stored, file, enterToWrite } = clerk(library, enter);
+  await library.put("draft.txt", "the first");
+  const page = await enterToWrite();
+  await choose(page, "Choose files", [file("same/draft.txt", "the first")]);
+  await sees(page, "#writes li", "Already there, byte for byte");
+  await library.put("draft.txt", "the colleague's").then(() => library.index());
+  await choose(page, "Choose files", [file("draft.txt", "the first, edited")]);
+  for (const [outcome, held] of [["changed since you looked", "the colleague's"], ["Replaced. Acknowledged", "the first, edited"]]) {
+    await click(page, "Replace it");
+    await sees(page, "#writes li", outcome);
+    assert.equal(await stored("draft.txt"), held);
+  }
+});
+
 test("a colleague's version is not deleted by whoever last opened an earlier one", async () => {
   await library.put("offer.txt", "the first");
   const page = await enter(library.page("writer"), { isNew: true });

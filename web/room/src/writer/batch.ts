@@ -180,8 +180,9 @@ export class Batch {
     const behind = doomed.find((version) => !version.isToldOf && opened.isBehind(version));
     if (behind) return { is: "taken", by: behind, since: "opening" };
     // Also after she was told, or what is sent would show that she had opened this one.
-    for (const role of roles) entry[role] = opened.asOfOtherVisits(entry[role]!);
-    const [{ former }, asked] = [entry, roles.map((role) => entry[role]!)];
+    const asked = doomed.map((version) => opened.asOfOtherVisits(version));
+    for (const [at, role] of roles.entries()) entry[role] = opened.asOfHerOffer(asked[at]);
+    const { former } = entry;
     const outcome = await send(this.#library, this.#viewer, entry);
     if (entry.former && entry.former !== former) this.#noteMade(entry.former, entry.former.snapshot, true);
     if (outcome.is === "made") this.#noteMade(entry, outcome.receipt.snapshot, isOfBytes, outcome.isRepeat);

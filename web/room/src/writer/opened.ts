@@ -20,6 +20,8 @@ export class OpenedVersions {
   #last = new Map<string, (Omit<Opened, keyof Place> & { isOnlyOffered?: boolean }) | null>();
   /** The snapshots of this person's changes at each place, and whether other visits no longer count there. */
   #own = new Map<string, { snapshots: number[]; isSettled: boolean }>();
+  /** Where she has last offered bytes that were there already, and at which snapshot. The librarian knows that too. */
+  #offered = new Map<string, number>();
   /** The keys that this visit has stored. */
   #kept = new Map<Storage, string>();
 
@@ -44,11 +46,14 @@ export class OpenedVersions {
     // She may go on editing the file that she has just stored, wherever her copy came from.
     const isOnlyOffered = isRepeat && !this.#last.has(keyOf(place));
     if (isOfBytes) this.#last.set(keyOf(place), { snapshot, isText: false, isOnlyOffered });
+    if (isOfBytes && isRepeat) this.#offered.set(keyOf(place), snapshot);
+    else if (isOfBytes) this.#offered.delete(keyOf(place));
   }
 
   /** The library has refused a change, perhaps for the snapshot of `asOfOtherVisits`. From now on this visit decides. */
   noteRefused(place: Place, isOfOtherVisit: boolean) {
     this.#own.set(keyOf(place), { snapshots: this.#own.get(keyOf(place))?.snapshots ?? [], isSettled: true });
+    this.#offered.delete(keyOf(place));
     if (isOfOtherVisit && !this.#last.has(keyOf(place))) this.#last.set(keyOf(place), null);
   }
 
@@ -62,7 +67,7 @@ export class OpenedVersions {
     }
     const own = this.#own.get(keyOf(held))?.snapshots ?? [];
     const written = this.#library.writtenBetween(held, opened.snapshot, held.snapshot);
-    // Having offered bytes that were there already is no reason to suspect commits that the page has not taken in.
+    // After an offer, the librarian is left to judge the commits that the page has not taken in.
     return written?.some((at) => !own.includes(at)) ?? !opened.isOnlyOffered;
   }
 
@@ -73,6 +78,13 @@ export class OpenedVersions {
       keysIn(storage).flatMap((key) => (key === this.#kept.get(storage) ? [] : Number(storage.getItem(key))));
     const snapshot = Math.min(...(withStorage(() => [sessionStorage, localStorage].flatMap(others)) ?? []));
     return snapshot < held.snapshot ? { ...held, snapshot } : held;
+  }
+
+  /** This version, as of her offer of bytes that were there already, if the page cannot tell what has been written since. */
+  asOfHerOffer(held: Version): Version {
+    const snapshot = this.#offered.get(keyOf(held)) ?? Infinity;
+    const isInDoubt = snapshot < held.snapshot && !this.#library.writtenBetween(held, snapshot, held.snapshot);
+    return isInDoubt ? { ...held, snapshot } : held;
   }
 
   #keep(storage: Storage, snapshot: number) {
