@@ -114,7 +114,55 @@ def trickling_relay(episodes: Episodes) -> None:
     episodes.library.mend(nodes)
 
 
+def _crowd(episodes: Episodes, devices: list[Any], reads: int) -> None:
+    """Each of them reads so often without a rest, beside the usual load."""
+
+    def work(device: Any) -> None:
+        for _ in range(reads):
+            episodes.load.read(device)
+
+    together(partial(work, device) for device in devices)
+
+
+def thin_links(episodes: Episodes) -> None:
+    """Six are down, and seven others may send only 45 Mbit/s. A burst of reads passes over them. That excuses nothing."""
+    library, nodes = episodes.library, episodes._fail(episodes._some(6), ("kill", "pause"))
+    thin = episodes._some(7, nodes)
+    for server in thin:
+        server.rules = [f"in tcp sport {{ {server.ports} }} limit rate over 5500 kbytes/second drop"]
+    library.firewall()
+    _crowd(episodes, episodes.load.rooms * 4, 4)
+    sleep(episodes.lots.uniform(4, 6))
+    episodes._all_read(episodes._acknowledged())
+    for server in thin:
+        server.rules = []
+    library.firewall()
+    library.mend(nodes)
+
+
+def slow_servers(episodes: Episodes) -> None:
+    """Twelve servers run for 20 ms in every 100. That excuses nothing."""
+    slow: list[Any] = [server.process for server in episodes._some(12)]
+    end = now() + episodes.lots.uniform(6, 10)
+    episodes.load.resting = ()
+    while now() < end:
+        for order, seconds in (signal.SIGSTOP, 0.08), (signal.SIGCONT, 0.02):
+            for process in slow:
+                process.send_signal(order)
+            sleep(seconds)
+
+
+def direct_readers(episodes: Episodes) -> None:
+    """Eight more devices read without a relay, perhaps with six servers down."""
+    nodes = episodes._six() if episodes.lots.random() < 0.5 else []
+    _crowd(episodes, [Command(f"command-crowd-{number}", episodes.library, direct=True) for number in range(8)], 6)
+    episodes.library.mend(nodes)
+
+
 SURROUNDINGS = {
     story.__name__: story
-    for story in (slow_lines, silent_names, folders_away, paused_devices, split_views, trickling_relay)
+    for story in (
+        *(slow_lines, silent_names, folders_away, paused_devices, split_views, trickling_relay),
+        *(thin_links, slow_servers, direct_readers),
+    )
 }
