@@ -19,12 +19,15 @@ use lanternfold_protocol::{Peer, Refusal};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::attacks::holds_once;
 use crate::faults::{MachineFault, inject, restore};
 use crate::load::{Load, Person};
 use crate::readers::{Reply, tapped_with};
 use crate::regressions::holds;
 use crate::shape::Shape;
 use crate::tenant;
+use crate::wide_rows::name;
+use crate::wiretap::{Sighting, Wiretap};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -310,6 +313,49 @@ fn a_reader_that_is_sent_on_parks_at_another_relay_and_still_needs_one_round_tri
         let since = parked_at.lock().split_off(1);
         assert!(!since.contains(&own) && since.windows(3).all(|turns| BTreeSet::from_iter(turns).len() == 3));
     });
+}
+
+/// Two reads and what lies between them. From the first on, every relay may ask the reader to move on.
+fn calls_around_a_move(wanted: &str, is_spoiled: bool, is_sent_on: bool) -> Vec<Sighting> {
+    let seen = Mutex::default();
+    holds_once(shape(6), async |load| {
+        let (tap, has_read) = (Wiretap::start(), Mutex::new(false));
+        let notes = tap.clone();
+        let reader = tapped_with(load, Options { home: 0, ..Options::default() }, move |node, request, reply| {
+            notes.note(node, &request);
+            *has_read.lock() |= matches!(request, Request::Retrieve(_));
+            let spoil = |fold: Fold| Fold { masked: fold.masked.iter().map(|byte| byte ^ 1).collect(), ..fold };
+            match request {
+                Request::GetNews(_) if is_sent_on && *has_read.lock() => {
+                    reply.map(|reply| GetNews::reply(Ok(News { move_on: true, ..decode(&reply?)? }))).boxed()
+                }
+                Request::Retrieve(_) if is_spoiled => {
+                    reply.map(move |reply| Retrieve::reply(Ok(spoil(decode(&reply?)?)))).boxed()
+                }
+                _ => reply,
+            }
+        });
+        reader.refresh().await.unwrap();
+        sleep(2 * SECOND).await;
+        for _ in 0..2 {
+            let found = reader.get(&name(wanted)).await.ok().map(|read| read.bytes.is_some());
+            assert_eq!(found, (!is_spoiled).then_some(wanted != "missing"));
+            // Long enough for the pauses between moves to grow, which each retrieval undoes.
+            sleep(15 * SECOND).await;
+        }
+        *seen.lock() = tap.take();
+    });
+    seen.into_inner()
+}
+
+#[test]
+fn a_reader_moves_on_by_the_same_calls_at_the_same_moments_however_its_reads_end() {
+    let parkings = |calls: &[Sighting]| calls.iter().filter(|call| call.kind == "Prepare").count();
+    let expected = calls_around_a_move("doc-000000", false, true);
+    assert!(parkings(&expected) >= parkings(&calls_around_a_move("doc-000000", false, false)) + 4, "{expected:#?}");
+    for (wanted, is_spoiled) in [("doc-000007", false), ("missing", false), ("doc-000000", true)] {
+        assert_eq!(calls_around_a_move(wanted, is_spoiled, true), expected);
+    }
 }
 
 #[test]
