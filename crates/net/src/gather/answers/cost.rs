@@ -11,8 +11,8 @@ const LEAST_FOR_A_SUM: f32 = 0.008;
 const SCANS_IN_A_SUM: f32 = 0.02;
 /// A scan that delays nobody is still not free.
 const LEAST_FOR_A_SCAN: f32 = 0.0012;
-/// When a sum takes so long on most links, it costs other retrievals as much time as its own.
-const A_FULL_INTAKE: f32 = 0.005;
+/// When a sum takes so long on a link, it costs other retrievals as much time as its own.
+const A_FULL_LINK: f32 = 0.005;
 /// The chance of a wait is worked out at so many times, each further from the last by this factor.
 const STEPS: (usize, f32) = (32, 1.2);
 
@@ -51,17 +51,18 @@ impl From<TrafficPrice> for f64 {
 }
 
 impl Market {
-    /// There are more `servers` than the `fewest` that decode.
-    pub fn new(mut servers: Vec<Forecast>, fewest: usize, price: TrafficPrice) -> Self {
+    /// There are more `servers` than the `fewest` that decode, and so many may be `liars`.
+    pub fn new(mut servers: Vec<Forecast>, fewest: usize, liars: usize, price: TrafficPrice) -> Self {
         // A server has had too few answers for a rare stall to show, so half of its spread is the others'.
         let usual = servers[..fewest].iter().map(|it| it.spread).sum::<f32>() / fewest as f32;
         servers.iter_mut().for_each(|it| it.spread = it.spread.midpoint(usual).max(LEAST_SPREAD));
         // A longer scan delays only the retrievals that wait for this server last.
         let end = when_one_is_out(&servers[..=fewest]);
         let tolls = servers.iter().map(|it| it.toll * it.is_out(Forecast::USUAL_SUMS, end)).collect();
-        // Sums that queue at the gatherer hold up its other retrievals too, the more so the longer that queue is.
+        // Sums that queue at the gatherer, or on a link that no retrieval can do without, hold up the others too, the more so
+        // the longer that queue is. Liars can make their own links look full.
         let mut each_sum = Vec::from_iter(servers[..fewest].iter().map(|it| it.each_sum));
-        let jam = each_sum.select_nth_unstable_by(fewest / 2, f32::total_cmp).1.powi(2) / A_FULL_INTAKE;
+        let jam = each_sum.select_nth_unstable_by(fewest - 1 - liars, f32::total_cmp).1.powi(2) / A_FULL_LINK;
         let sum = (price.0 as f32 * servers[fewest / 2].wait + LEAST_FOR_A_SUM + jam) / fewest as f32;
         Self { servers, tolls, sum }
     }
@@ -131,7 +132,7 @@ mod tests {
             };
             let mut servers = Vec::from_iter((0..34 + seed % 7).map(&mut forecast));
             servers.sort_by(|one, other| one.rank().total_cmp(&other.rank()));
-            let (market, needed) = (Market::new(servers, 32, TrafficPrice::default()), 32 + seed as usize % 3);
+            let (market, needed) = (Market::new(servers, 32, 4, TrafficPrice::default()), 32 + seed as usize % 3);
             for (asked, worked_out) in (needed..).zip(market.waits(needed, 3)) {
                 let mut waits = Vec::from_iter((0..DRAWS).map(|_| {
                     let answer = |it: &Forecast| it.due(3) - it.spread * (1.0 / rng.random::<f32>() - 1.0).ln();
