@@ -26,6 +26,7 @@ Read them in this order. The first eight follow a retrieval, and the last three 
 | [two-halves](decisions/two-halves.md) † | How did 4 servers learn what was read by timing the reader, and what stops that now? |
 | [retries-without-a-deadline](decisions/retries-without-a-deadline.md) | When does a reader try another route, and when does it give up, without guessing why a read is slow? |
 | [split-views](decisions/split-views.md) | How are reads served while each relay misses other servers, and still refused when seven are down? |
+| [the-last-hard-cases](decisions/the-last-hard-cases.md) | What do slow servers, thin links and readers without a relay cost, and which rules of patience are needed? |
 | [trickles-and-overload](decisions/trickles-and-overload.md) | How does a reader tell a relay that trickles from its own slow line, and when does it stop hedging? |
 | [register-and-failover](decisions/register-and-failover.md) | How does a commit get one winner, with several librarians and no election? |
 | [provable-history](decisions/provable-history.md) | How does a device know that the library has not gone back, from one stored head and a Merkle proof? |

@@ -657,3 +657,5 @@ and [the old changelog](../changes-until-4d0bcc67.md) has the fixes as a user sa
 | 2251 | [`sync --delete` leaves a long PDF without its text](bug-2251-sync-leaves-a-long-pdf-without-its-text.md) | Fixed |
 | 2254 | [A read failed verification while servers dropped a head](bug-2254-a-dropped-head-passed-for-a-forgery.md) | Fixed |
 | 2255 | [A library founded from an export let purged bytes back in](bug-2255-an-export-forgot-purged-bytes.md) | Fixed |
+| 2300 | [`status` and `doctor` called relays that miss servers an outage](bug-2300-split-views-were-called-an-outage.md) | Fixed for the commands |
+| 2301 | [Tests in Node that a probe or a stall could fail](bug-2301-node-tests-that-a-stall-failed.md) | Fixed |
