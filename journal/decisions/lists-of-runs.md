@@ -54,7 +54,8 @@ Small blocks cut lists and runs as a larger library would. Those of 500 bytes st
 - **A run that takes more blocks than are left gives only some of its documents as matches.** The others are near misses, and the answer is cut short. With blocks of 125 bytes that was 7% of the matches of two words. A crowded filter gave those, among many false ones.
   The part that is read follows the third word's hash, and not merit.
 - **Errors come in bursts.** No key has a document's own salt, or it could not be renumbered. So where two words' hashes meet after the same pair, they do so in every document. The phrase's other runs are then all that tells them apart.
-- **The directory grows** by 3 bytes a block: 3.5 MB at ten million (calculated), fetched once for each main part. From about 80,000 texts it leaves the header, and a new device's first search has a round more. The pause for choosing counts these bytes at an eighth.
+- **The directory grows** by 3 bytes a block: 3.5 MB at ten million (calculated), fetched once for each main part. From about 80,000 texts it leaves the header, and a first search has a round more. The pause for choosing counts these bytes at an eighth.
+  **Directories are kept only in memory, so every run of the command pays that round:** 4 blocks at 400,000 texts, and about 56 at ten million. The next step is to keep them in the device's state.
 - **The fullest block of runs takes 1.4 to 1.7 times as long to rank** as the fullest list (3.0 ms against 1.8 to 2.2, the least of several runs on a busy machine), and the pause before the records follows that. In a small library the last pause is up to 80 ms longer.
 - **The set can be walked.** Whoever can open a shelf and has a dictionary can recover most of a text's wording, as the filters allowed more slowly. It is sealed and rebuilt with the lists, so a deleted text stays in it just as long as its words do.
 - Batches of entries are merged on one thread. No build of over 763 real texts was timed.
