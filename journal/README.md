@@ -95,6 +95,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [importing-millions](decisions/importing-millions.md) | What limits an import, and how does it go on after a kill? |
 | [corrections-and-sync](decisions/corrections-and-sync.md) | How does `sync` tell a correction, a move and a drive that is away, and why must a member say where she writes? |
 | [commands-at-ten-million](decisions/commands-at-ten-million.md) | How does a command, or a commit, do without a pass over every name? |
+| [backups](decisions/backups.md) | How is a library backed up with no key, in about as many bytes as have changed? |
 | [moves](decisions/moves.md) | How does a document keep its history under a new name, and how does a purge find all of it? |
 | [unchanged-files](decisions/unchanged-files.md) | How does `sync` know that a file need not be sent? |
 | [an-offices-files](decisions/an-offices-files.md) | Which crates read Word files, mail and scans, and how well? |

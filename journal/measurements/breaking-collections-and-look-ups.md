@@ -32,7 +32,7 @@ In the runs no read gave wrong or stale bytes, and no acknowledged write was los
 Beside the rows that are open:
 
 - **A thief of the root key could undo a removal** ([since mended](../decisions/what-a-choice-of-collection-showed.md#a-removal-that-a-thief-undid)) that came after the backup, by adding the member again. Servers drop the roster in between, so `replace-root` sees her in both of the others. This was read, and not run.
-- **`export` exits with 4 while no librarian is up,** if the keys have turned since the admin's device last asked. [The guide](../../docs/backups.md) says to issue the profile again.
+- **`export` exits with 4 while no librarian is up,** if the keys have turned since the admin's device last asked. [The guide](../../docs/exports.md) says to issue the profile again.
 - `search --collection` prints names alone, so only `--json` says which are everybody's.
 
 ## What held

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lanternfold_net::gather::history::{self, Peers, Progress, Update};
+use lanternfold_net::gather::history::{self, Peers, Progress, Source, Update};
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{
-    Catalog, Details, Entry, Name, Part, SealedListing, Section, SnapshotId, Summary, Table,
+    Catalog, Details, Entry, Head, Name, Part, SealedListing, Section, SnapshotId, Summary, Table,
 };
 use lanternfold_protocol::keyring::{Keyring, NoKey, Unopened};
 
@@ -32,10 +32,7 @@ impl Admin<'_> {
     /// certify a head, since fewer than that still have every document.
     pub async fn catalog_to_export(self, earlier: Option<SpooledCatalog>) -> Result<SpooledCatalog, Error> {
         let newest = match self.0.refresh_index().await {
-            Err(refused @ Error::Refused(_)) => {
-                let marks = self.0.marks.clone();
-                self.0.ask(|network| async move { network.uncertified_head(&marks).await }).await?.or(Err(refused))?
-            }
+            Err(refused @ Error::Refused(_)) => self.uncertified_head().await?.or(Err(refused))?,
             head => head?,
         };
         self.spooled_catalog_at(earlier, newest.id).await
@@ -47,9 +44,37 @@ impl Admin<'_> {
         newest: SnapshotId,
     ) -> Result<SpooledCatalog, Error> {
         let keyring = self.0.keyring();
-        let catalog = self.0.ask(|network| earlier.unwrap_or_default().advance(network, newest)).await???;
+        let (earlier, backup) = (earlier.unwrap_or_default(), self.0.backup.clone());
+        let advance = |network: Arc<NetworkHalf>| async move {
+            let servers = Peers::new(network.members().servers.iter(), newest.number as usize);
+            earlier.advance(backup.as_ref().map_or(&servers as &dyn Source, |backup| backup.history()), newest).await
+        };
+        let catalog = self.0.ask(advance).await???;
         let has_old_keys = keyring.edition() < self.0.members().roster.keys.edition;
         Ok(SpooledCatalog { keyring, has_old_keys, ..catalog })
+    }
+
+    /// The newest head, with as few servers, and with no part of its catalog.
+    pub async fn head_to_back_up(self) -> Result<Head, Error> {
+        let head = async || {
+            let marks = self.0.marks.clone();
+            match self.0.ask(|network| async move { network.certified_head(&marks).await }).await? {
+                Err(refused @ Error::Refused(_)) => self.uncertified_head().await?.or(Err(refused)),
+                head => head,
+            }
+        };
+        // The servers that this device knows may have been retired and switched off.
+        let learn = || self.0.ask(|network| async move { network.learn_from_librarians_or_relays().await });
+        match head().await {
+            Err(_) if learn().await? => head().await,
+            head => head,
+        }
+    }
+
+    /// The outer error is the device's own.
+    async fn uncertified_head(self) -> Result<Result<Head, Error>, Error> {
+        let marks = self.0.marks.clone();
+        self.0.ask(|network| async move { network.uncertified_head(&marks).await }).await
     }
 }
 
@@ -82,16 +107,15 @@ impl SpooledCatalog {
     }
 
     /// The inner error is the device's own.
-    async fn advance(mut self, network: Arc<NetworkHalf>, newest: SnapshotId) -> Result<Result<Self, Error>, Refusal> {
+    async fn advance(mut self, peers: &dyn Source, newest: SnapshotId) -> Result<Result<Self, Error>, Refusal> {
         let have = Some(self.summary.id()).filter(|have| have.number > 0);
         if have == Some(newest) {
             return Ok(Ok(self));
         }
-        let peers = Peers::new(network.members().servers.iter(), newest.number as usize);
-        let Update { checkpoint, manifests, .. } = history::fetch(&peers, have, newest, &Progress::default()).await?;
+        let Update { checkpoint, manifests, .. } = history::fetch(peers, have, newest, &Progress::default()).await?;
         if let Some((summary, id)) = checkpoint.zip(manifests.last().map(|newest| newest.checkpoint)) {
-            let contents = history::fetch_contents(&peers, id).await?;
-            let download = |section| Scratch::download(&peers, id.number, contents.blobs(section));
+            let contents = history::fetch_contents(peers, id).await?;
+            let download = |section| Scratch::download(peers, id.number, contents.blobs(section));
             (self.summary, self.listing) = match (download(Section::Listing).await?, download(Section::Slots).await?) {
                 (Ok(listing), Ok(slots)) => (summary, SealedListing::new(Arc::new(listing), Some(Arc::new(slots)))?),
                 (Err(error), _) | (_, Err(error)) => return Ok(Err(error)),

@@ -1,5 +1,5 @@
 //! A whole library at one snapshot, as a folder of plain files. It depends on none of the library's own formats, so it is
-//! both the tenant's backup and the way from one format to the next.
+//! the tenant's way out, what a backup is restored to, and the way from one format to the next.
 //!
 //! ```text
 //! documents/, texts/, other/, other-texts/    the documents
@@ -26,6 +26,7 @@ mod lists;
 mod marks;
 mod names;
 mod records;
+mod restored;
 mod write;
 
 use std::path::{Path, PathBuf};
@@ -38,6 +39,7 @@ pub use crate::collections::OLDER;
 use crate::lists::Lists;
 pub use crate::marks::Guard;
 pub use crate::records::{Cover, Deed, Described, Document, Heritage, LogItem, Saved, Version, Write};
+pub use crate::restored::Restored;
 pub use crate::write::{Lacks, Writer};
 
 const INDEX: &str = "index.jsonl";

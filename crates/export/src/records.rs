@@ -33,6 +33,9 @@ pub struct Cover {
     /// By these a new library knows the bytes that purged documents had last. The log has their names.
     #[serde(default)]
     pub purged: Vec<Trace>,
+    /// Only if it came out of a backup.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored: Option<crate::Restored>,
 }
 
 /// What a library that is founded with an export takes from the roster of the one that was exported.

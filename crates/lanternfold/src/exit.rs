@@ -97,6 +97,7 @@ fn tell(outcome: anyhow::Result<()>) -> ExitCode {
                 _ if lacks_a_destination(&error) => {
                     eprintln!("Add --collection NAME, or --everybody if every reader of the library may have it.")
                 }
+                _ if is_of_a_backup(&error) => {}
                 Code::Verification => {
                     eprintln!("No unverified byte was kept. Tell the library's tenant; `get --direct` may succeed.")
                 }
@@ -112,6 +113,10 @@ fn tell(outcome: anyhow::Result<()>) -> ExitCode {
     }
 }
 
+fn is_of_a_backup(error: &anyhow::Error) -> bool {
+    error.is::<lanternfold_backup::Damaged>() || error.is::<lanternfold_backup::Flaw>()
+}
+
 fn lacks_a_destination(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::Input(Mistake::NoDestination)))
 }
@@ -123,6 +128,7 @@ pub fn bars_all_writes(error: &anyhow::Error) -> bool {
 
 pub fn code(error: &anyhow::Error) -> Code {
     match (error.downcast_ref(), error.downcast_ref()) {
+        _ if is_of_a_backup(error) => Code::Verification,
         (Some(Failure(code, _)), _) => *code,
         (_, Some(Error::Input(_))) => Code::BadInput,
         (_, Some(Error::Refused(Cause::ArchiveFull))) => Code::Blocked,

@@ -4,6 +4,7 @@
 mod documents;
 mod history;
 mod ledger;
+mod purged;
 mod seal;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanternfold_client::{Client, SpooledCatalog};
-use lanternfold_export::{self as export, Cover, Lacks, Writer};
+use lanternfold_export::{self as export, Cover, Lacks, Restored, Writer};
 use lanternfold_node::settings::require_empty;
 use lanternfold_protocol::catalog::Catalog;
 use lanternfold_protocol::trust::Role;
@@ -20,6 +21,7 @@ use lanternfold_protocol::trust::Role;
 use self::documents::Documents;
 use self::history::History;
 use self::ledger::Ledgers;
+pub use self::purged::Purged;
 use crate::exit::{Code, Failure};
 use crate::session::{Session, online};
 use crate::terminal::with_catalog_bar;
@@ -34,6 +36,8 @@ pub struct Export {
     /// An earlier export. What has not changed since is checked there and linked or copied, and only the rest is fetched
     #[arg(long, value_name = "EARLIER")]
     from: Option<PathBuf>,
+    #[arg(skip)]
+    restored: Option<Box<(Restored, Option<Purged>)>>,
 }
 
 /// The export so far.
@@ -47,7 +51,12 @@ struct Copy<'a> {
 
 impl Export {
     pub fn to(dir: PathBuf) -> Self {
-        Self { dir, from: None }
+        Self { dir, from: None, restored: None }
+    }
+
+    /// For a night of a backup, with what has been purged since.
+    pub fn restoring(self, restored: Restored, purged: Option<Purged>) -> Self {
+        Self { restored: Some((restored, purged).into()), ..self }
     }
 
     pub fn run(self, session: &Session) -> Result<()> {
@@ -67,7 +76,9 @@ impl Export {
         let writer = Writer::create(&self.dir)?;
 
         let ledgers = Ledgers::within(&self.dir)?;
-        let (mut documents, history) = (Documents::new(&client, &writer, &ledgers)?, History::new(&client, &writer));
+        let purged = self.restored.as_ref().and_then(|restored| restored.1.as_ref());
+        let mut documents = Documents::new(&client, &writer, &ledgers, purged)?;
+        let history = History::new(&client, &writer, purged);
         earlier.into_iter().flatten().try_for_each(|document| documents.note_earlier(document?))?;
         let mut copy = Copy { client: &client, documents, history, from: self.from.as_deref() };
         let (spooled, failure) = online(async {
@@ -79,7 +90,8 @@ impl Export {
             copy.fill(catalog).await
         })??;
 
-        let (Copy { documents, history, .. }, catalog) = (copy, spooled.excerpt(&BTreeMap::new()));
+        let (Copy { mut documents, history, .. }, catalog) = (copy, spooled.excerpt(&BTreeMap::new()));
+        documents.take_out_texts_of_the_purged()?;
         let (id, missing) = (catalog.id(), documents.count_missing()?);
         let (log, lacks_volumes) = (history.log(&catalog), history.missing(&catalog).next().is_some());
         let lacks = Lacks { documents: missing > 0, history: lacks_volumes || log.is_err() };
@@ -88,6 +100,7 @@ impl Export {
             Err(error) => (None, failure.or(Some(error))),
         };
         let age_ms = catalog.archive().age_ms;
+        let marks = purged.map_or(catalog.archive(), |purged| &purged.archive).purge_marks();
         let cover = Cover {
             library: client.members().library,
             snapshot: id.number,
@@ -95,8 +108,12 @@ impl Export {
             age_ms,
             collections: client.collections(),
             heritage: Some(export::Heritage::of(&client.members().roster)),
-            purged: catalog.archive().purge_marks().filter_map(|mark| client.keyring().trace_in(mark)).collect(),
+            purged: marks.filter_map(|mark| client.keyring().trace_in(mark)).collect(),
+            restored: self.restored.as_ref().map(|restored| restored.0.clone()),
         };
+        let end = (catalog.archive().log.entries, id.number);
+        let purges = purged.and_then(|purged| purged.page(end, &documents.left_out, |name| documents.has(name)));
+        let log = log.map(|log| log.chain(purges.map(Ok)));
         let (versions, slot_bytes, [mut count, mut odd, mut long]) =
             (history.versions(), client.limits().slot_bytes, [0; 3]);
         let lines = documents.lines(&spooled)?.inspect(|line| {
@@ -119,16 +136,22 @@ impl Export {
                     format!("{lost} documents are missing, and {} lists the {count} that were saved", lacks.index())
                 }
             };
-            let why = format!("the export is incomplete; it takes {seats} whole servers. {what}");
+            let why = match self.restored {
+                None => format!("the export is incomplete; it takes {seats} whole servers. {what}"),
+                Some(_) => format!("the export is incomplete. {what}"),
+            };
             return Err(failure).context(why);
         }
         seal::put_on(&self.dir, &client.keyring())?;
         println!("Exported and verified snapshot {}: {count} documents, in {shown}.", id.number);
         println!("Its history has the log, and {} earlier versions.", versions.len());
+        if !documents.left_out.is_empty() {
+            println!("{} documents have been purged since, and were left out.", documents.left_out.len());
+        }
         if odd > 0 {
             println!("{odd} have names that cannot be paths. They are in other/, and index.jsonl names them.");
         }
-        if long > 0 {
+        if long > 0 && !self.restored.as_ref().is_some_and(|restored| restored.0.long_documents) {
             println!("{long} are longer than a slot. A library needs `tenant allow-long-documents` to hand them out.");
         }
         let damaged = BTreeSet::from_iter(documents.damaged().chain(history.damaged()));

@@ -4,6 +4,7 @@
 extern crate lanternfold_node;
 
 mod accept_loss;
+mod backup;
 mod browse;
 mod collections;
 mod doctor;
@@ -91,6 +92,8 @@ enum Command {
     Purge(purge::Purge),
     /// Seal a collection under its newest keys, which removed members lack, with an admin's profile
     Reseal,
+    /// Add the present state to a sealed backup, or check or restore one
+    Backup(backup::BackupArgs),
     /// Copy the whole library into a folder, with an admin's profile
     Export(export::Export),
     /// Make an export from servers' data folders and the recovery keys, when nothing else is left
@@ -160,6 +163,8 @@ fn main() -> ExitCode {
         _ if session.everybody && session.collection.is_some() => {
             Err(lanternfold_node::bad_input!("give --collection or --everybody, not both").into())
         }
+        // It would otherwise be told to wait for keys.
+        _ if may_hear_of_a_purge && backup::has_the_role(&session) => Err(backup::nothing_else()),
         Command::Up(up) => up.run(),
         Command::Get(get) => get.run(&session),
         Command::Put(put) => put.run(&session),
@@ -179,6 +184,7 @@ fn main() -> ExitCode {
         Command::Restore(restore) => restore.run(&session),
         Command::Purge(purge) => purge.run(&session),
         Command::Reseal => reseal::run(&session),
+        Command::Backup(backup) => backup.run(&session),
         Command::Export(export) => export.run(&session),
         Command::Salvage(salvage) => salvage.run(),
         Command::GiveUp(give_up) => give_up.run(&session),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lanternfold_export::Export;
-use lanternfold_node::settings::{write, write_toml};
+use lanternfold_node::settings::{create_folder, require_empty, write, write_toml};
 use lanternfold_node::{bad_input, require};
 use lanternfold_operations::tenant::{
     Desk, Enrolled, Occasion, Published, RecoveryPlan, Replaced, Tenant, Terms, Theft, ThisMachine, Undone,
@@ -51,7 +51,7 @@ enum Action {
         #[arg(long, value_name = "HOST:PORT")]
         desk: Option<String>,
     },
-    /// Take the cards of invited servers, and hand each its roster once you have signed one. It runs until you stop it
+    /// Take the cards of invited servers, and hand each its roster and its shard once you have signed one. It runs until you stop it
     Desk {
         /// [default: the port that the invitations name, on every IPv4 interface]
         #[arg(long, value_name = "IP:PORT")]
@@ -123,6 +123,14 @@ enum Action {
     DeclareLoss,
     /// Give a person a credential
     Issue(Issue),
+    /// In a library that was restored, write a grant for everybody whom the earlier one still let in, for `profile accept`
+    Reissue {
+        /// The tenant's folder of the earlier library. It takes no passphrase
+        earlier: PathBuf,
+        /// A new folder
+        #[arg(short, long, value_name = "DIR")]
+        output: PathBuf,
+    },
     /// Shut out a holder's credentials, or one key, at once
     Revoke {
         #[arg(value_name = "HOLDER|KEY")]
@@ -166,7 +174,7 @@ impl RecoveryCount {
 #[derive(clap::Args)]
 struct Issue {
     holder: String,
-    /// A writer may also put and delete, and an admin may also export. An indexer is for `lanternfold index`
+    /// A writer may also put and delete, and an admin may also export. An indexer is for `lanternfold index`, and a backup for `lanternfold backup` alone
     #[arg(long, default_value = "reader", value_parser = person())]
     role: Role,
     /// The key that the holder made with `profile new`. Then a grant is written, which holds no secret
@@ -185,9 +193,10 @@ struct Issue {
 }
 
 fn person() -> impl TypedValueParser<Value = Role> {
-    let role =
-        |name: String| [Role::Writer, Role::Admin, Role::Indexer].into_iter().find(|role| role.to_string() == name);
-    PossibleValuesParser::new(["reader", "writer", "admin", "indexer"])
+    let role = |name: String| {
+        [Role::Writer, Role::Admin, Role::Indexer, Role::Backup].into_iter().find(|role| role.to_string() == name)
+    };
+    PossibleValuesParser::new(["reader", "writer", "admin", "indexer", "backup"])
         .map(move |name| role(name).unwrap_or(Role::Reader))
 }
 
@@ -291,6 +300,11 @@ impl TenantArgs {
                 publish_before_recovery(&tenant)
             }
             Action::Issue(issue) => issue.run(&tenant()?),
+            Action::Reissue { earlier, output } => {
+                let is_own = earlier.canonicalize().ok() == self.dir.canonicalize().ok();
+                require!(!is_own, "name the folder of the library that was backed up, and not this one");
+                reissue(&tenant()?, &Tenant::open(&earlier)?, &output)
+            }
             Action::Revoke { who, subject } => {
                 let tenant = tenant()?;
                 if subject { tenant.revoke_subject(&who) } else { tenant.revoke(&who) }?;
@@ -389,7 +403,9 @@ fn sign(tenant: &Tenant, dir: &Path, from: Option<&Path>) -> Result<()> {
     let (version, file) = (roster.version, dir.join("roster"));
     print!("Roster {version} is in {}. ", file.display());
     match version {
-        1 if from.is_some() => println!("Send it to every operator, with genesis and its own folder of shards."),
+        1 if from.is_some() => println!(
+            "Servers at your desk fetch it. Send it to every other operator, with genesis and its own folder of shards."
+        ),
         1 => println!(
             "Servers at your desk fetch it. Send it to every other node, with {}.",
             dir.join("genesis").display()
@@ -397,6 +413,20 @@ fn sign(tenant: &Tenant, dir: &Path, from: Option<&Path>) -> Result<()> {
         _ if changes.is_empty() => println!("It changes nothing."),
         _ => println!("Send it to the operators of new nodes. Once those run, `lanternfold tenant publish`."),
     }
+    Ok(())
+}
+
+fn reissue(tenant: &Tenant, earlier: &Tenant, output: &Path) -> Result<()> {
+    require_empty(output)?;
+    create_folder(output)?;
+    for (record, grant) in tenant.reissue(earlier)? {
+        let holder =
+            String::from_iter(record.holder.chars().take(40).map(|it| if it.is_alphanumeric() { it } else { '-' }));
+        let file = output.join(format!("{holder}-{:.16}.toml", record.key));
+        write_toml(&file, &grant)?;
+        println!("{}\t{} {:?}", file.display(), record.role, record.holder);
+    }
+    eprintln!("Send each its grant, for `lanternfold profile accept` with the profile that they have.");
     Ok(())
 }
 

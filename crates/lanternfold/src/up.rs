@@ -78,13 +78,14 @@ impl Up {
         };
         let usual = self.from.as_ref().map_or(Keeping::default(), |from| Export::keeping_in(from, Keeping::default()));
         let scheme = self.shape.scheme(self.servers)?;
+        let restored = self.from.as_deref().and_then(Export::restored_in);
         let plan = Plan {
             dir: self.dir.map_or_else(default_library, Ok)?,
             port: self.port,
             generated: self.shape.generated(rand::random()),
             from: self.from,
             scheme,
-            long_documents: self.shape.long_documents,
+            long_documents: self.shape.long_documents || restored.is_some_and(|it| it.long_documents),
             settling_ms: self.shape.settling_ms(scheme),
             large_from: self.shape.large_from,
             keeping: Keeping::new(

@@ -48,6 +48,7 @@ pub fn export(
     let mut export = Export {
         dir: dir.into(),
         cover: Cover {
+            restored: None,
             library: key,
             snapshot,
             manifest: Digest(manifest),

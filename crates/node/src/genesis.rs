@@ -240,7 +240,8 @@ impl Founders {
     }
 }
 
-fn shard(genesis_file: &Path, share: usize) -> PathBuf {
+/// The folder beside the file of the genesis for this share's pieces.
+pub fn shard(genesis_file: &Path, share: usize) -> PathBuf {
     genesis_file.with_file_name("shards").join(format!("share-{share}"))
 }
 

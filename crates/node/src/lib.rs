@@ -102,10 +102,7 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
         let front_listener = settings.web.as_ref().map(|web| bind(web.listen)).transpose()?;
         let gauges = Gauges::new(settings, role, front.clone());
         tokio::spawn(gauges.clone().run());
-        access.describe(BUILD, {
-            let gauges = gauges.clone();
-            move || gauges.read()
-        });
+        access.describe(BUILD, gauges.clone());
         let monitor = pages.map(|pages| {
             let monitor = Monitor::new(keys.signing.public(), membership, service, scan, gauges, &access);
             tokio::spawn(monitor.clone().run(pages));

@@ -9,6 +9,7 @@ extern crate lanternfold_node;
 pub mod doctor;
 pub mod invited;
 pub mod operator;
+pub mod restore;
 pub mod salvage;
 pub mod tenant;
 pub mod workers;

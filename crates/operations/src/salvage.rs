@@ -12,6 +12,7 @@ use lanternfold_client::{Client, Given};
 use lanternfold_net::gather::history::{catalogs, page};
 use lanternfold_node::{bad_input, require};
 use lanternfold_protocol::catalog::{Blob, Head, Manifest, SnapshotId, Tile};
+use lanternfold_protocol::keyring::Vault;
 use lanternfold_protocol::messages::{
     Call, GetBlob, GetCatalogs, GetManifests, GetOutline, GetPiece, GetTile, Outline, Page, Request,
 };
@@ -32,7 +33,8 @@ struct Disk {
 }
 
 /// By the keys that the roster has for their shares.
-struct Disks(BTreeMap<PublicKey, Disk>);
+#[derive(Default)]
+pub(crate) struct Disks(BTreeMap<PublicKey, Disk>);
 
 /// A head in a folder.
 struct Found<'a> {
@@ -42,7 +44,7 @@ struct Found<'a> {
 }
 
 /// A server whose folder is not at hand.
-struct Gone;
+pub(crate) struct Gone;
 
 /// An admin's client of the newest snapshot that these folders have.
 pub fn open(folders: &[PathBuf], recovery: &[PathBuf]) -> Result<Client> {
@@ -78,15 +80,8 @@ pub fn open(folders: &[PathBuf], recovery: &[PathBuf]) -> Result<Client> {
     let lost = crate::tenant::losers(rosters.iter().map(|(_, roster)| roster), copies);
     rosters.retain(|(_, roster)| !lost.contains(&roster.id()));
 
-    // The newest root key's first roster has all earlier secrets. Later ones may be a thief's, and may lack some.
     let (signed, roster) = rosters.first().ok_or_else(|| bad_input!("no folder has the library's keys"))?;
-    let of_its_root = rosters.iter().rev().filter(|(_, it)| it.charters == roster.charters);
-    let mut vaults = of_its_root.filter_map(|(_, it)| it.keys.recover(&recovery).ok());
-    let mut vault = vaults.next().ok_or_else(|| {
-        let needed = roster.charters.last().map_or(1, |charter| charter.recovery.threshold);
-        bad_input!("it takes {needed} different recovery keys of this library, and not those that have been replaced")
-    })?;
-    vaults.for_each(|later| vault.absorb(later));
+    let vault = recover_vault(&Vec::from_iter(rosters.iter().map(|(_, roster)| roster)), &recovery)?;
 
     // A stolen librarian can sign a head for a snapshot that does not exist.
     let exists = |head: &Head| folders.iter().any(|folder| folder.join(File::Manifest(head.id).to_string()).exists());
@@ -114,6 +109,19 @@ pub fn open(folders: &[PathBuf], recovery: &[PathBuf]) -> Result<Client> {
     let (keys, signer) = (vault.keyring_up_to(roster.version), Arc::new(Gone));
     let given = Given { library, roster: signed.clone(), role: Role::Admin, rate: 1, signer, keys, secret_key: None };
     Ok(Client::at_rest(&given, Arc::new(Disks(disks)), head)?)
+}
+
+/// The keys of some rosters, of which the first is the newest.
+pub(crate) fn recover_vault(rosters: &[&Roster], recovery: &[SigningKey]) -> Result<Vault> {
+    // The newest root key's first roster has all earlier secrets. Later ones may be a thief's, and may lack some.
+    let of_its_root = rosters.iter().rev().filter(|it| it.charters == rosters[0].charters);
+    let mut vaults = of_its_root.filter_map(|it| it.keys.recover(recovery).ok());
+    let mut vault = vaults.next().ok_or_else(|| {
+        let needed = rosters[0].charters.last().map_or(1, |charter| charter.recovery.threshold);
+        bad_input!("it takes {needed} different recovery keys of this library, and not those that have been replaced")
+    })?;
+    vaults.for_each(|later| vault.absorb(later));
+    Ok(vault)
 }
 
 /// A head that reached only a few servers may have been forgotten, and its number given to a commit that was acknowledged.

@@ -38,7 +38,7 @@ impl Priority {
             Ok(Kind::Stage | Kind::Restage | Kind::Publish | Kind::Compact) => Self::Usual,
             Ok(Kind::Witness | Kind::Countersign) => Self::Usual,
             Ok(Kind::GetManifests | Kind::GetFronts | Kind::GetBlob | Kind::GetCatchUp | Kind::GetRun) => Self::Last,
-            Ok(Kind::GetPiece | Kind::Rebuild | Kind::GetTile | Kind::Remake) => Self::Last,
+            Ok(Kind::GetPiece | Kind::GetBands | Kind::Rebuild | Kind::GetTile | Kind::Remake) => Self::Last,
             Ok(Kind::Write | Kind::WriteIndex | Kind::StoreChunk | Kind::Shelve | Kind::GetUnshelved) => Self::Last,
             _ => Self::First,
         }

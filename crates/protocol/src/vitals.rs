@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Refusal;
 use crate::trust::Digest;
 
 /// A node's word on its own machine. It has no place for a word on another's.
@@ -24,6 +25,17 @@ pub struct Vitals {
     pub register: Option<Digest>,
     /// The most memory that it may use, if that is known. It does not change while the node runs.
     pub memory_kib: Option<u64>,
+    /// Its clock when it was last told of a backup.
+    pub backed_up_unix_seconds: Option<u64>,
+}
+
+/// The machine under a node.
+pub trait Machine: Send + Sync {
+    /// The latest readings. It waits for nothing.
+    fn vitals(&self) -> Vitals;
+
+    /// Remembers, also across restarts, that a backup has just been made.
+    fn note_backup(&self) -> Result<(), Refusal>;
 }
 
 /// The room on a file system.

@@ -10,6 +10,7 @@
 #![warn(missing_docs)]
 
 mod bundle;
+mod changes;
 mod checking;
 mod code;
 mod correct;
@@ -22,6 +23,7 @@ mod query;
 mod settings;
 mod sums;
 
+pub use changes::{Changes, Guess};
 pub use checking::{FingerprintTable, WeightedSum};
 pub use correct::{Corrected, OfWidth};
 pub use locate::{Fingerprint, Fingerprinter};

@@ -77,6 +77,10 @@ groups:
         expr: lanternfold_text_index_lag_seconds > 3600
         labels: { severity: ticket }
         annotations: { summary: "A write has waited {{ $value | humanizeDuration }} to be indexed. Is `lanternfold index --follow` running?" }
+      - alert: BackupOld
+        expr: time() - quantile(0.5, lanternfold_last_backup_timestamp_seconds > 0) > 2 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "The last backup is {{ $value | humanizeDuration }} old. Tell the tenant." }
       - alert: WorkersOut
         expr: lanternfold_workers_serving < lanternfold_workers
         for: 15m

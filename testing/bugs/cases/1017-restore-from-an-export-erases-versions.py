@@ -1,5 +1,5 @@
 """A library keeps versions for 365 days. A document was deleted 40 days ago, and is `restorable`. The library is
-exported, and a new one is founded from that as docs/backups.md says. It erases the version at once, and nothing
+exported, and a new one is founded from that as docs/exports.md says. It erases the version at once, and nothing
 warns of it. The 40 days are the one thing that is not real: they are added to `age_ms` in the export's cover, which
 then reads as if the library had run so long. With `control` the new library is given `--restore-days 365`. A refusal
 passes."""

@@ -1,4 +1,4 @@
-"""The tenant keeps a copy of `index.jsonl.sha256` elsewhere, as docs/backups.md says. Somebody who can write to the
+"""The tenant keeps a copy of `index.jsonl.sha256` elsewhere, as docs/exports.md says. Somebody who can write to the
 backup changes a collection's document. control: one of everybody's documents is changed in the same way."""
 
 import glob

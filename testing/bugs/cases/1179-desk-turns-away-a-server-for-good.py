@@ -32,8 +32,11 @@ for node, offset in (("relay", 90), ("librarian", 91)):
 must(run("tenant", "enrol", *(node + "/card.toml" for node in servers)))
 must(run("tenant", "sign", *(() if CONTROL else ("--from", "backup"))))
 spawn([NEW, "tenant", "desk", "--listen", desk], "desk.log")
-if not CONTROL and "node join" not in (first := run("serve", "server-0")).err:
-    verdict(False, "on the first day the server is told to get its folder", first)
+if not CONTROL:
+    os.rename("tenant/shards", "elsewhere")
+    if "node join" not in (first := run("serve", "server-0")).err:
+        verdict(False, "on the first day a server whose shard the desk lacks is told to get its folder", first)
+    os.rename("elsewhere", "tenant/shards")
 running = {}
 for node in servers + ["relay", "librarian"]:
     must(run("node", "join", node, "tenant/roster", "--genesis", "tenant/genesis"))

@@ -1,4 +1,4 @@
-"""The tenant keeps `index.jsonl.sha256` elsewhere, and puts it in its place before restoring, as docs/backups.md says.
+"""The tenant keeps `index.jsonl.sha256` elsewhere, and puts it in its place before restoring, as docs/exports.md says.
 A collection's document has been changed in the backup, with its own index and hash, and its folder is now a link to
 another place in the backup. `put --details` must refuse it. With `control` the folder is no link.
 With `edited` nothing is forged: the owner corrects the index, and both of its hashes, as the guide says."""

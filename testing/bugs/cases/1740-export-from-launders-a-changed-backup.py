@@ -1,4 +1,4 @@
-"""docs/backups.md: the hash file that is kept elsewhere protects against whoever can write to the backup, and "every document
+"""docs/exports.md: the hash file that is kept elsewhere protects against whoever can write to the backup, and "every document
 is checked against its hash". A document of last night's export is changed, with its line of the index and the hash file beside
 it. Tonight's `export --from` takes it over, says "Exported and verified", and writes a new hash file that vouches for it. So the
 copy that is kept elsewhere passes, and the restored library serves the change. control: tonight's export is made without --from."""

@@ -1,4 +1,4 @@
-"""docs/lost-disks.md: after a loss, an export saves in `older/` a deleted document whose kept version is lost. docs/backups.md and
+"""docs/lost-disks.md: after a loss, an export saves in `older/` a deleted document whose kept version is lost. docs/exports.md and
 docs/undoing.md: an upload of an export leaves out what only admins may see, and no reader gets a deleted document. But `older/` had
 no mark, so `put` and (with that argument) `sync` of that export gave it to every reader. control: no disk goes back, so it lies in `history/`."""
 

@@ -1,4 +1,4 @@
-"""docs/backups.md: an upload of an export leaves out a collection's folder "unless `--collection` has its title". But titles are compared with
+"""docs/exports.md: an upload of an export leaves out a collection's folder "unless `--collection` has its title". But titles are compared with
 every sign turned into `-`. So putting one collection back also gives its members another's documents. control: the titles differ in a letter."""
 
 from harness.programs import must, tenant

@@ -22,7 +22,7 @@ pub struct KeyHolder {
     ring: Mutex<Arc<Keyring>>,
     /// A page has none that it can read, so it stores no keys and takes no spare.
     owner: Mutex<Option<SigningKey>>,
-    role: Role,
+    pub(super) role: Role,
     state: State,
     pub(super) asking: Mutex<Option<Asking>>,
     /// The destinations that a librarian has said we may write to, and when it last did. The writes of an import share that.

@@ -11,6 +11,7 @@ use lanternfold_protocol::keyring::{CollectionId, Keyring};
 use lanternfold_protocol::messages::MayWrite;
 use lanternfold_protocol::runtime::Instant;
 use lanternfold_protocol::timing::{CONNECT_LIMIT, LINK_PATIENCE, NODE_PATIENCE, WATCH_PAUSE};
+use lanternfold_protocol::trust::Role;
 use lanternfold_protocol::warrant::AnyWrite;
 use lanternfold_protocol::{LineClock, Members, Peer, Refusal};
 
@@ -59,7 +60,7 @@ impl NetworkHalf {
     pub(crate) async fn keep_keys_current(&self) {
         let (members, keys) = (self.members(), &self.keys);
         let edition = members.roster.keys.edition;
-        if keys.ring().edition() >= edition {
+        if keys.ring().edition() >= edition || keys.role == Role::Backup {
             return;
         }
         keys.take_spare(&members);

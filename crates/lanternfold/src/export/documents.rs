@@ -11,6 +11,7 @@ use lanternfold_protocol::catalog::{Details, Entry, Listed, Part, Table};
 use lanternfold_protocol::trust::Digest;
 use serde::{Deserialize, Serialize};
 
+use super::Purged;
 use super::ledger::{Ledger, Ledgers};
 use crate::terminal::bar;
 
@@ -30,6 +31,9 @@ pub struct Documents<'a> {
     missing: Ledger<'a, (Name, Entry)>,
     /// Those that do not expand.
     damaged: BTreeSet<Name>,
+    purged: Option<&'a Purged>,
+    /// Those that it covers.
+    pub left_out: BTreeSet<Name>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,9 +46,15 @@ struct Read {
 }
 
 impl<'a> Documents<'a> {
-    pub fn new(client: &'a Client, writer: &'a Writer, ledgers: &'a Ledgers) -> Result<Self> {
+    pub fn new(
+        client: &'a Client,
+        writer: &'a Writer,
+        ledgers: &'a Ledgers,
+        purged: Option<&'a Purged>,
+    ) -> Result<Self> {
         let (read, doubted, earlier) = (ledgers.open("read")?, ledgers.open("doubted")?, ledgers.open("earlier")?);
-        Ok(Self { client, writer, read, doubted, earlier, missing: ledgers.open("missing")?, damaged: BTreeSet::new() })
+        let (missing, [damaged, left_out]) = (ledgers.open("missing")?, Default::default());
+        Ok(Self { client, writer, read, doubted, earlier, missing, damaged, purged, left_out })
     }
 
     pub fn note_earlier(&mut self, Document { name, saved, stripes, .. }: Document) -> Result<()> {
@@ -144,6 +154,12 @@ impl<'a> Documents<'a> {
         bytes: Option<Vec<u8>>,
         same: Option<&Path>,
     ) -> Result<()> {
+        if self.purged.is_some_and(|it| it.covers_document(&name, entry.is_text, bytes.as_deref().unwrap_or_default()))
+        {
+            self.missing.remove(&place_of(&name, entry))?;
+            self.left_out.extend((!entry.is_text).then_some(name));
+            return Ok(());
+        }
         let saved =
             bytes.map(|bytes| self.writer.save_within(&self.client.keyring(), &name, entry.is_text, &bytes, same));
         self.missing.remove(&place_of(&name, entry))?;
@@ -151,6 +167,22 @@ impl<'a> Documents<'a> {
             name,
             &Read { stripes: self.stripes_of(catalog, entry), saved: saved.transpose()?, is_text: entry.is_text },
         )
+    }
+
+    /// Only its own bytes may show that a PDF is purged, and those are read after its text.
+    pub fn take_out_texts_of_the_purged(&mut self) -> Result<()> {
+        for text in self.left_out.iter().filter_map(Name::of_text) {
+            if self.read.get(&key_of(&text))?.is_some_and(|read| read.is_text) {
+                let read = self.read.remove(&key_of(&text))?;
+                self.take_out(read)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// It errs towards yes.
+    pub fn has(&self, name: &Name) -> bool {
+        !matches!(self.read.get(&key_of(name)), Ok(None))
     }
 
     fn note(&mut self, name: Name, read: &Read) -> Result<()> {

@@ -10,6 +10,7 @@ use lanternfold_export::{Described, Export, LogItem, Saved, Version, Writer};
 use lanternfold_protocol::catalog::{self, Catalog, Item, KeptVersion, Lodger, NameTag, Opened, Shelf, Volume};
 use lanternfold_protocol::trust::Digest;
 
+use super::Purged;
 use crate::terminal::bar;
 
 pub struct History<'a> {
@@ -20,7 +21,8 @@ pub struct History<'a> {
     versions: BTreeMap<u64, Version>,
     /// What stands for each version that does not expand, by entry.
     damaged: BTreeMap<u64, String>,
-    /// Long versions of which only the stub is left.
+    purged: Option<&'a Purged>,
+    /// Those that it covers, and long versions of which only the stub is left.
     given_up: BTreeSet<u64>,
     /// The stubs of those whose rows could not be read.
     rowless: BTreeMap<u64, (Lodger, Item)>,
@@ -29,13 +31,14 @@ pub struct History<'a> {
 }
 
 impl<'a> History<'a> {
-    pub fn new(client: &'a Client, writer: &'a Writer) -> Self {
+    pub fn new(client: &'a Client, writer: &'a Writer, purged: Option<&'a Purged>) -> Self {
         Self {
             client,
             writer,
             pages: LogPages::default(),
             versions: BTreeMap::new(),
             damaged: BTreeMap::new(),
+            purged,
             given_up: BTreeSet::new(),
             rowless: BTreeMap::new(),
             salvaged: BTreeMap::new(),
@@ -170,6 +173,11 @@ impl<'a> History<'a> {
             self.damaged.insert(entry, format!("the version of entry {entry}"));
             return Ok(None);
         };
+        let was_text = tag != NameTag::of(&keyring, &version.name, false);
+        if self.purged.is_some_and(|purged| purged.covers_version(entry, &version.name, was_text, &bytes)) {
+            self.given_up.insert(entry);
+            return Ok(None);
+        }
         let version = Version {
             entry,
             name: version.name.to_stored().into(),
@@ -177,7 +185,7 @@ impl<'a> History<'a> {
             described: Described::from(&version.details),
             text: text.map(|text| self.writer.save_version(entry, true, &text, None)).transpose()?,
             is_text: version.is_text,
-            was_text: tag != NameTag::of(&keyring, &version.name, false),
+            was_text,
             since_ms: volume.last_ms,
             volume: root(volume),
         };

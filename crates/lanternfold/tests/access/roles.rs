@@ -13,7 +13,7 @@ use crate::{Caller, KINDS_OF_NODE, Tenancy, is_denied, sealing_key_of};
 
 /// One harmless request of each kind, and who should be able to send it.
 fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role])> {
-    const EVERYONE: &[Role] = &[Reader, Writer, Admin, Relay, Librarian, Server];
+    const EVERYONE: &[Role] = &[Backup, Reader, Writer, Admin, Relay, Librarian, Server];
     let digest = Digest::default();
     let write = |change| {
         let name = "never stored".parse().unwrap();
@@ -46,14 +46,14 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
         (GetHeld::NEWEST.into(), EVERYONE),
         (GetHoldings(head.id).into(), EVERYONE),
         (GetErased.into(), &[Admin]),
-        (Hold { id: 1, snapshot: None }.into(), &[Admin]),
-        (Attest(digest).into(), &[Reader, Writer, Admin, Relay, Librarian]),
+        (Hold { id: 1, snapshot: None }.into(), &[Admin, Backup]),
+        (Attest(digest).into(), &[Reader, Writer, Admin, Relay, Librarian, Backup]),
         (
             Ask::new(head, "".into(), "".into(), 0, [1].into_iter().collect()).into(),
             &[Reader, Writer, Admin, Relay, Librarian],
         ),
         (GetOffer([0; 16]).into(), &[Reader, Writer, Admin, Relay, Librarian]),
-        (GetVote(head).into(), &[Reader, Writer, Admin, Relay, Librarian]),
+        (GetVote(head).into(), &[Reader, Writer, Admin, Relay, Librarian, Backup]),
         (CallRoll([0; 16]).into(), &[Reader, Writer, Admin]),
         (SignRoll(digest).into(), &[Reader, Writer, Admin, Relay, Librarian]),
         (Certify(head).into(), &[Reader, Writer, Admin]),
@@ -71,7 +71,9 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
             .into(),
             &[Reader, Writer, Admin],
         ),
-        (GetPiece::new(digest, 0).into(), &[Server, Librarian, Admin]),
+        (GetPiece::new(digest, 0).into(), &[Server, Librarian, Admin, Backup]),
+        (GetBands { root: digest, share: 0, bands: None }.into(), &[Admin, Backup]),
+        (NoteBackup.into(), &[Admin, Backup]),
         (Stage { manifest: "".into(), pieces: Vec::new() }.into(), &[Librarian]),
         (Publish { head, is_settled: true }.into(), &[Librarian]),
         (
@@ -119,7 +121,7 @@ fn requests(head: Head, roster: Signed<Roster>) -> Vec<(Request, &'static [Role]
 async fn each_role_may_send_its_own_requests_and_no_others() {
     let mut tenancy = Tenancy::start(3).await;
     let requests = requests(tenancy.head().await, Signed::new(&tenancy.roster, &tenancy.tenant));
-    for role in [Reader, Writer, Admin, Relay, Librarian, Server] {
+    for role in [Reader, Writer, Admin, Backup, Relay, Librarian, Server] {
         for node in KINDS_OF_NODE {
             let link = tenancy.caller(role).link(tenancy.node(node));
             for (request, senders) in &requests {

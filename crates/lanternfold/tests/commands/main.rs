@@ -2,6 +2,7 @@
 
 mod adding;
 mod api;
+mod backups;
 mod bad_input;
 mod collections;
 mod corrections;

@@ -24,7 +24,7 @@ const GUIDE: &str = concat!(
     include_str!("../../../../docs/upgrading.md"),
     include_str!("../../../../docs/machines.md"),
     include_str!("../../../../docs/register.md"),
-    include_str!("../../../../docs/backups.md"),
+    include_str!("../../../../docs/exports.md"),
 );
 pub const DISASTERS: &str = include_str!("../../../../docs/disasters.md");
 const WEB_GUIDE: &str = include_str!("../../../../docs/web.md");

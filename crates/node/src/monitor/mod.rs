@@ -152,6 +152,8 @@ impl Monitor {
             "Whether Linux refused the one asked for",
             vitals.lacks_congestion_control.into(),
         );
+        let backed_up = vitals.backed_up_unix_seconds.unwrap_or(0);
+        gauge("last_backup_timestamp_seconds", "When it was last told of a backup, or 0", backed_up as i64);
         gauge("huge_pages_refused", "Whether Linux gives the shard none", vitals.lacks_huge_pages.into());
         if let Some(DiskSpace { free_mib, size_mib }) = vitals.disk {
             gauge("disk_free_bytes", "Room left where the node writes", (free_mib << 20) as i64);

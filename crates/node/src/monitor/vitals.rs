@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use lanternfold_front::Front;
-use lanternfold_protocol::offload;
 use lanternfold_protocol::trust::{Digest, Role, unix_seconds};
-use lanternfold_protocol::vitals::{DiskSpace, Vitals};
+use lanternfold_protocol::vitals::{DiskSpace, Machine, Vitals};
+use lanternfold_protocol::{Refusal, offload};
 use parking_lot::Mutex;
 
 use super::library_health::PAUSE;
@@ -20,6 +20,8 @@ pub struct Gauges {
     front: Option<Arc<Front>>,
     register: Option<Digest>,
     memory_kib: Option<u64>,
+    /// When it was last told of a backup, and the file that has this.
+    backed_up: (Mutex<Option<u64>>, PathBuf),
 }
 
 impl Gauges {
@@ -28,7 +30,10 @@ impl Gauges {
         // A relay writes nothing but its roster.
         let folder = if settings.data.exists() { &settings.data } else { &settings.roster }.clone();
         let register = (role == Role::Librarian).then(|| place_of_register(settings));
-        Arc::new(Self { disk: Mutex::new(disk_space(&folder)), folder, front, register, memory_kib: memory_kib() })
+        let note = settings.roster.with_file_name("backed-up-at");
+        let backed_up = (Mutex::new(read_to_string(&note).ok().and_then(|time| time.trim().parse().ok())), note);
+        let disk = Mutex::new(disk_space(&folder));
+        Arc::new(Self { disk, folder, front, register, memory_kib: memory_kib(), backed_up })
     }
 
     /// Measures the disk now and then, for ever.
@@ -52,7 +57,21 @@ impl Gauges {
             lacks_huge_pages: lanternfold_server::scan::lacks_huge_pages(),
             register: self.register,
             memory_kib: self.memory_kib,
+            backed_up_unix_seconds: *self.backed_up.0.lock(),
         }
+    }
+}
+
+impl Machine for Gauges {
+    fn vitals(&self) -> Vitals {
+        self.read()
+    }
+
+    fn note_backup(&self) -> Result<(), Refusal> {
+        let ((time, note), now) = (&self.backed_up, unix_seconds());
+        *time.lock() = Some(now);
+        let noted = lanternfold_disk::replace_for_owner(note, format!("{now}\n").as_bytes());
+        noted.map_err(|error| Refusal::Unavailable(format!("cannot note the backup: {error}")))
     }
 }
 

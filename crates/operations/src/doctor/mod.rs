@@ -4,6 +4,7 @@
 //! So a node that lies can hide its own trouble, but not another's. `docs/monitoring.md` has the rules as a table, each
 //! with its metric and its alert.
 
+mod backups;
 mod examine;
 mod library;
 mod node;
@@ -103,6 +104,7 @@ pub enum Subject {
     Headroom,
     Pace,
     Librarians,
+    Backup,
 }
 
 /// Everything that is wrong, the worst first.
@@ -110,6 +112,7 @@ pub fn diagnose(facts: &Facts) -> Vec<Finding> {
     let nodes = &facts.status.nodes;
     let norm = Norm::of(facts);
     let mut findings = library::findings(facts, &norm);
+    findings.extend(backups::finding(&facts.status));
     for rule in node::RULES {
         let check = |node| Some(Affected::new(node, (rule.check)(&norm.case(facts, node))?));
         let affected: Vec<_> = nodes.iter().filter_map(check).collect();

@@ -1,6 +1,6 @@
 //! Letting people in, and putting them out. Issuing needs no node's help; revoking takes a new roster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -121,6 +121,21 @@ impl Tenant {
         })
     }
 
+    /// Vouches here for all whom the library of an `earlier` folder still let in, with the same keys and terms. Members thus
+    /// keep the collections that a restored backup gave those keys. Returns each with its grant.
+    pub fn reissue(&self, earlier: &Self) -> Result<Vec<(Record, Grant)>> {
+        let (roster, mut records) = (self.in_force()?.1, earlier.live_credentials(&earlier.last_published()?.1)?);
+        records.retain(|it| !roster.revoked.contains(&it.key) && !roster.dismisses(&it.holder, it.standing));
+        let grant = |record: Record| {
+            let Record { role, retrievals_per_second, .. } = record;
+            let lifetime = Duration::from_secs(record.expires_unix_seconds.saturating_sub(unix_seconds()));
+            let terms = Terms { holder: record.holder.clone(), role, lifetime, retrievals_per_second };
+            self.issue(record.key, terms).map(|grant| (record, grant))
+        };
+        // Of several for one key, the last was meant to stand.
+        BTreeMap::from_iter(records.into_iter().map(|it| (it.key, it))).into_values().map(grant).collect()
+    }
+
     /// Signs a roster that shuts out every key issued to `who`, by any copy of this folder, or the one key that `who` is. Only revocations
     /// are new in it, so that a change which is half prepared neither goes out with it nor holds it up.
     pub fn revoke(&self, who: &str) -> Result<()> {
@@ -196,9 +211,9 @@ impl Tenant {
         Ok(self.credentials()?.into_iter().filter(is_live).collect())
     }
 
-    /// Their keys.
+    /// The keys of those that are to get the library's.
     pub(super) fn live_keys(&self, roster: &Roster) -> Result<Vec<PublicKey>> {
-        Ok(self.live_credentials(roster)?.iter().map(|record| record.key).collect())
+        Ok(self.live_credentials(roster)?.iter().filter(|it| it.role != Role::Backup).map(|it| it.key).collect())
     }
 
     /// All that this folder has issued, oldest first.
@@ -214,6 +229,9 @@ impl Grant {
         let useless = |why: &str| bad_input!("the grant is of no use: {why}");
         let profile = Profile { library, secret_key, generated: None, credential, roster, keys: Keyring::default() };
         let profile = Profile::parse(profile.to_toml().as_bytes()).map_err(|why| useless(&why))?;
+        if profile.credential.open(&library).is_ok_and(|credential| credential.role == Role::Backup) {
+            return Ok(profile);
+        }
         let check = |ring| profile.roster.open(&library).ok()?.keys.check(&encode(&ring));
         let keys = keys.open(&profile.secret_key).and_then(check);
         Ok(Profile { keys: keys.ok_or_else(|| useless("its keys are not the tenant's"))?, ..profile })

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use lanternfold_disk::create_private_folder;
+use lanternfold_export::Restored;
 use lanternfold_node::bad_input;
 use lanternfold_node::settings::{port_of, read_toml, write, write_toml};
 use lanternfold_protocol::catalog::Keeping;
@@ -89,6 +90,15 @@ impl Description {
     pub fn allow_long_documents(dir: &Path) -> Result<()> {
         Self::load(dir)?;
         Self::set(dir, vec![("long_documents", true.into())])
+    }
+
+    /// Likewise takes on the settings of a restored backup. A provider that the tenant has named here stays.
+    pub fn take_on(dir: &Path, restored: &Restored) -> Result<()> {
+        if restored.long_documents {
+            Self::allow_long_documents(dir)?;
+        }
+        let file = dir.join(SIGN_IN);
+        restored.sign_in.iter().filter(|_| !file.exists()).try_for_each(|sign_in| write_toml(&file, sign_in))
     }
 
     /// Likewise sets what is kept of earlier versions.

@@ -1,30 +1,33 @@
-//! The desk: where invited servers hand in their cards and fetch their rosters, so that no file travels by hand.
+//! The desk: where invited servers hand in their cards and fetch their rosters and shards, so that no file travels by hand.
 //!
 //! It signs nothing, and never has the root key. Each end knows the other's key from the invitation, and a node checks
 //! what it fetches as it would a file.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use lanternfold_net::transport::{Admitted, Gate, bind, serve};
-use lanternfold_node::genesis::Genesis;
+use lanternfold_node::genesis::{self, Genesis};
 use lanternfold_node::settings::{port_of, read_binary, read_secret_toml, write_toml};
 use lanternfold_node::{BadInput, bad_input, require, stop_signal};
-use lanternfold_protocol::trust::encoding::encode;
+use lanternfold_protocol::messages::MOST_REPLY_BYTES;
+use lanternfold_protocol::trust::encoding::{decode, encode};
 use lanternfold_protocol::trust::{Credential, Node, PublicKey, Roster, Signed, SigningKey};
 use lanternfold_protocol::{Refusal, offload};
 use serde::{Deserialize, Serialize};
 
 use super::invitations::Invited;
-use super::{GENESIS, ROSTER, Tenant};
+use super::{GENESIS, ROSTER, Tenant, files_in};
 use crate::operator::Card;
 
 const FILE: &str = "desk.toml";
 /// Several times the longest card.
 const MOST_REQUEST_BYTES: usize = 8 << 10;
+/// In one reply, so that their names fit too.
+const MOST_FILES: usize = 1024;
 
 /// What a server needs in order to start.
 #[derive(Serialize, Deserialize)]
@@ -32,9 +35,23 @@ pub(crate) struct Papers {
     pub roster: Signed<Roster>,
     /// Encoded, and only on the library's first day.
     pub genesis: Option<Vec<u8>>,
-    /// Whether it is among the first servers of a library that begins with documents. The desk does not carry those.
+    /// Whether it is among the first servers of a library that begins with documents. It must then ask for its shard.
     pub founds_with_pieces: bool,
 }
+
+/// What a server asks of the desk.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Errand {
+    /// Hands in its card's file, for its [`Papers`].
+    Card(Bytes),
+    /// For some of the [`Files`] of its shard, from this one on. There are none after the last.
+    Shard(usize),
+    /// For the file of the genesis, once it has its shard.
+    Genesis,
+}
+
+/// Their names and bytes.
+pub(crate) type Files = Vec<(String, Bytes)>;
 
 #[derive(Serialize, Deserialize)]
 struct Settings {
@@ -50,7 +67,12 @@ pub struct Desk {
 }
 
 /// Someone who has shown an invitation's key.
-pub struct Visitor(Arc<Desk>);
+pub struct Visitor {
+    desk: Arc<Desk>,
+    invitation: PublicKey,
+    /// The files of its shard, once it has asked for any.
+    shard: Arc<OnceLock<Vec<PathBuf>>>,
+}
 
 impl Tenant {
     /// The desk that invitations are to name. Its key stays the same if its address changes.
@@ -106,6 +128,37 @@ impl Desk {
         }
         tenant.papers_for(&card.key)
     }
+
+    /// The share of the server that this invitation enrolled, if that is among the library's first and has yet to begin.
+    fn founder(&self, invitation: &PublicKey) -> Result<(Tenant, usize)> {
+        let (tenant, enrolled) = (Tenant::open(&self.dir)?, Invited::load(&self.dir)?.yet_to_begin(invitation));
+        let first = tenant.published()?.into_iter().next().map(|(_, first)| first);
+        let founder = enrolled.zip(first).filter(|((share, server), first)| first.share_of(server) == Some(*share));
+        let ((share, _), _) = founder.ok_or_else(|| bad_input!("it hands each first server its shard only once"))?;
+        Ok((tenant, share))
+    }
+
+    fn files(&self, invitation: &PublicKey, shard: &OnceLock<Vec<PathBuf>>, first: usize) -> Result<Files> {
+        if shard.get().is_none() {
+            let folder = genesis::shard(&self.dir.join(GENESIS), self.founder(invitation)?.1);
+            require!(folder.is_dir(), "it no longer has this shard");
+            _ = shard.set(files_in(&folder)?);
+        }
+        let (mut files, mut rest) = (Files::new(), shard.wait().iter().skip(first));
+        while files.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() < MOST_REPLY_BYTES / 2
+            && files.len() < MOST_FILES
+            && let Some(file) = rest.next()
+        {
+            let bytes = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+            files.push((file.file_name().unwrap_or_default().to_string_lossy().into(), bytes.into()));
+        }
+        Ok(files)
+    }
+
+    fn genesis(&self, invitation: &PublicKey) -> Result<Bytes> {
+        let ((_turn, share), genesis) = (self.founder(invitation)?, std::fs::read(self.dir.join(GENESIS))?);
+        Invited::takes_genesis(&self.dir, share).map(|_| genesis.into())
+    }
 }
 
 impl Gate for Desk {
@@ -114,7 +167,10 @@ impl Gate for Desk {
     fn admit(self: &Arc<Self>, key: PublicKey, _: Option<Signed<Credential>>) -> Result<Visitor, Refusal> {
         let invited = Invited::load(&self.dir).map_err(|error| Refusal::Unavailable(format!("{error:#}")))?;
         let stranger = || Refusal::Denied("this is not the newest invitation for any share".into());
-        invited.has(&key).then(|| Visitor(self.clone())).ok_or_else(stranger)
+        invited
+            .has(&key)
+            .then(|| Visitor { desk: self.clone(), invitation: key, shard: Arc::default() })
+            .ok_or_else(stranger)
     }
 }
 
@@ -123,11 +179,19 @@ impl Admitted for Visitor {
         MOST_REQUEST_BYTES
     }
 
-    /// The request is the card's file.
+    /// The request is an [`Errand`].
     async fn call(&self, request: Bytes) -> Result<Bytes, Refusal> {
-        let (desk, card) = (self.0.clone(), toml::from_slice(&request).map_err(|_| Refusal::Malformed)?);
-        match offload(move || desk.receive(&card)).await {
-            Ok(papers) => Ok(encode(&papers).into()),
+        let (desk, invitation, shard) = (self.desk.clone(), self.invitation, self.shard.clone());
+        let reply = match decode(&request)? {
+            Errand::Card(file) => {
+                let card = toml::from_slice(&file).map_err(|_| Refusal::Malformed)?;
+                offload(move || desk.receive(&card).map(|papers| encode(&papers))).await
+            }
+            Errand::Shard(first) => offload(move || desk.files(&invitation, &shard, first).map(|it| encode(&it))).await,
+            Errand::Genesis => offload(move || desk.genesis(&invitation).map(|it| encode(&it))).await,
+        };
+        match reply {
+            Ok(reply) => Ok(reply.into()),
             Err(error) if error.is::<BadInput>() => Err(Refusal::Denied(format!("{error:#}"))),
             Err(error) => Err(Refusal::Unavailable(format!("{error:#}"))),
         }

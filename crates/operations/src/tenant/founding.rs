@@ -18,7 +18,10 @@ impl Tenant {
     pub fn sign_with(&self, export: &Export, progress: &ProgressBar) -> Result<Roster> {
         require!(self.published()?.is_empty(), "this library has begun; `lanternfold put` adds documents to it");
         self.require_new()?;
+        let restored = export.cover.restored.as_ref();
+        restored.map(|restored| Description::take_on(&self.dir, restored)).transpose()?;
         let mut roster = self.described_for(export)?;
+        roster.annex.dismissed.extend(restored.iter().flat_map(|restored| restored.dismissed.iter().copied()));
         export.revoke_in(&mut roster);
         roster.revoked.extend(self.revoked_subjects(&roster)?);
         for (role, node) in roster.nodes() {
@@ -81,6 +84,7 @@ impl Tenant {
     fn found(&self, roster: Roster, export: &Export, progress: &ProgressBar) -> Result<Roster> {
         let (mut vault, titles) = (Vault::founding(self.key()), &export.cover.collections);
         titles.iter().try_for_each(|title| vault.collections.create(title).map(drop))?;
+        export.cover.restored.iter().try_for_each(|restored| restored.add_members(&mut vault.collections))?;
         let mut roster = self.with_keys(roster, vault)?;
         let file = self.dir.join(GENESIS);
         let founders = Founders::elsewhere(&file, &roster.scheme)?;

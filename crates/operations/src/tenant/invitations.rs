@@ -226,6 +226,12 @@ impl Invited {
         self.share.values().any(|sent| sent.key == *key)
     }
 
+    /// The share that this invitation is for and the server that it enrolled, unless that has had the genesis.
+    pub fn yet_to_begin(&self, key: &PublicKey) -> Option<(usize, PublicKey)> {
+        let (&share, sent) = self.share.iter().find(|(_, sent)| sent.key == *key && !sent.has_genesis)?;
+        Some((share, sent.used_by?))
+    }
+
     /// True just once for a share, so that servers which lose their disks cannot found the library again.
     pub fn takes_genesis(dir: &Path, share: usize) -> Result<bool> {
         let mut invited = Self::load(dir)?;

@@ -30,7 +30,7 @@ use anyhow::{Context, Result};
 pub use collections::{Collection, Membership, People};
 pub use credentials::{Grant, Record, Terms};
 pub use desk::Desk;
-pub(crate) use desk::Papers;
+pub(crate) use desk::{Errand, Files, Papers};
 pub use invitations::{Enrolled, Invitation, Proof};
 pub(crate) use key_file::RecoveryKey;
 pub use key_file::RecoveryPlan;

@@ -9,6 +9,7 @@
 //! The [`Archive`] has the log and the earlier versions of documents, and the [`History`] the hashes of all earlier manifests.
 
 mod archive;
+mod bands;
 mod brief;
 mod certificate;
 mod checkpoint;
@@ -45,6 +46,7 @@ mod whole;
 mod wide;
 
 pub use archive::{Archive, ArchiveChanges, Coded, Keeping, KeptVersion, LogEnd, NameTag, Shelf, Splice, Volume};
+pub use bands::Bands;
 pub use brief::Brief;
 pub use certificate::{Certificate, Vote};
 pub use checkpoint::{Blob, Checkpoint, CheckpointId, Contents, Part, ReadersPart, Section};

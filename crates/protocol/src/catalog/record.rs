@@ -220,6 +220,16 @@ impl Opened {
         content(document.len(), document)
     }
 
+    /// The same of any document that has been read, if this release's writer stored it.
+    pub fn content_once_stored(limits: Limits, document: &[u8]) -> Option<Digest> {
+        let packed =
+            (document.len() > limits.slot_bytes).then(|| Packed::new(limits, Bytes::copy_from_slice(document)));
+        match packed.and_then(|packed| packed.ok()?.stub()) {
+            Some(stub) => content(document.len(), &stub.digest.0[..FINGERPRINT_BYTES]),
+            None => Self::content_of(document),
+        }
+    }
+
     /// The document. For a long one, `ranges` are its verified bytes as they are stored, and perhaps their padding. The time
     /// this takes tells of the document.
     pub fn unpack(&self, mut ranges: Vec<u8>) -> Result<Vec<u8>, Damaged> {

@@ -66,13 +66,37 @@ impl Seats {
             return Err(Forged);
         }
         let lanes = scheme.extract(pieces, &vec![scheme.capacity(stripe.width); scheme.seats]);
-        let seats: Vec<_> = lanes.into_iter().map(|lanes| scheme.collect(&lanes)).collect();
+        Self::verify(scheme, stripe.width, digest, lanes.into_iter().map(|lanes| scheme.collect(&lanes)).collect())
+    }
+
+    /// From the bytes of every seat, none of them longer than the widest, checked against a stripe's digest. That leaves their
+    /// paths out.
+    pub fn verify(scheme: &Scheme, width: u32, digest: Digest, seats: Vec<Vec<u8>>) -> Result<Self, Forged> {
         let leaves: Vec<_> = seats.iter().map(|bytes| leaf(scheme, bytes)).collect();
         if tree(&leaves).0 != digest {
             return Err(Forged);
         }
         let seats = seats.into_iter().zip(leaves).map(|(bytes, leaf)| Seat::parse(scheme, bytes, leaf));
-        Ok(Self { width: stripe.width, digest, seats: seats.collect::<Result<_, _>>()? })
+        Ok(Self { width, digest, seats: seats.collect::<Result<_, _>>()? })
+    }
+
+    /// Bytes in each lane.
+    pub fn width(&self) -> u32 {
+        self.width
+    }
+
+    /// Those of each seat.
+    pub fn bytes(&self) -> impl Iterator<Item = &[u8]> {
+        self.seats.iter().map(|seat| &seat.bytes[..])
+    }
+
+    /// Every whole record in order, after its seat and where it begins there.
+    pub fn records(&self, scheme: Scheme) -> impl Iterator<Item = (usize, usize, &[u8])> {
+        self.bytes().enumerate().flat_map(move |(seat, bytes)| {
+            let starts =
+                records(&scheme, bytes).into_iter().flatten().map(|(_, at)| (at.start - Scheme::RECORD_BYTES, at.end));
+            starts.map(move |(start, end)| (seat, start, &bytes[start..end]))
+        })
     }
 
     /// Codes it as a new version of stripe `number`. Returns every share's piece too.

@@ -142,6 +142,11 @@ impl Collections {
         self.holders.iter().filter(move |(_, it)| **it == holder).map(|(&key, _)| key)
     }
 
+    /// Each key that was noted, and whose it is.
+    pub fn holders(&self) -> impl Iterator<Item = (PublicKey, HolderTag)> {
+        self.holders.iter().map(|(&key, &holder)| (key, holder))
+    }
+
     pub(super) fn forget_former_holders(&mut self) {
         self.holders.retain(|&key, _| self.members.contains_key(&Member::Key(key)));
     }
@@ -202,6 +207,7 @@ impl Collections {
     pub fn held_by(&self, person: &Claimant) -> Vec<CollectionId> {
         let titled: Vec<_> = match person.role {
             Role::Admin | Role::Indexer => self.iter().map(|(id, _)| id).collect(),
+            Role::Backup => return Vec::new(),
             _ => self.rights_of(person).map(|(id, _)| id).collect(),
         };
         let staff = (person.role == Role::Admin).then_some(CollectionId::STAFF);

@@ -1,0 +1,61 @@
+//! The guide to backups: from a library of 9 servers to one of 40, by way of the desk.
+
+use lanternfold_client::Profile;
+use lanternfold_protocol::keyring::CollectionId;
+use lanternfold_protocol::trust::Role;
+
+use crate::mistakes::small_library;
+
+const GUIDE: &str = include_str!("../../../../docs/backups.md");
+
+#[test]
+fn the_guide_backs_up_without_a_key_and_restores_members_revocations_and_settings() {
+    let blocks = Vec::from_iter(GUIDE.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0));
+    let mut shell = small_library(&[]);
+    shell.prints(blocks[0], "Verified 2 nights");
+    shell.run(
+        "lanternfold tenant collection create Housing; lanternfold tenant collection add Housing clerk --write
+        lanternfold tenant collection add Housing ada
+        lanternfold tenant issue leaver -o leaver.toml; lanternfold tenant issue other -o other.toml
+        lanternfold tenant allow-long-documents; sed -i 's/^restore_days = 30/restore_days = 90/' tenant/library.toml
+        lanternfold tenant sign; lanternfold tenant publish
+        cp -a tenant old-copy; lanternfold tenant revoke leaver
+        echo Settle. >advice; lanternfold --profile clerk.toml put --collection Housing advice",
+    );
+
+    // Neither its profile nor the roster has any key for it.
+    let nightly = Profile::load(shell.path("nightly.toml")).unwrap();
+    let (_, roster) = lanternfold_node::settings::read_roster(&shell.path("tenant/roster"), &nightly.library).unwrap();
+    assert!(!nightly.keys.holds(CollectionId::EVERYBODY) && roster.keys.generation().0 > 0);
+    assert!(roster.keys.with_spare_of(&nightly.keys, &nightly.secret_key, Role::Backup).is_none());
+    for command in ["get iqbal.txt", "get --direct iqbal.txt", "rm iqbal.txt", "purge iqbal.txt", "export out", "log"] {
+        shell.refuses(&format!("--profile nightly.toml {command}"), 6, "");
+    }
+    shell.refuses("--profile clerk.toml backup vault", 6, "role backup");
+    shell.refuses("--profile nightly.toml backup cases", 2, "is not a backup");
+    shell.refuses("backup vault --restore-to out --recovery tenant-recovery/1.toml", 2, "it takes 2");
+
+    // Servers remember the last night across a restart.
+    assert!(!shell.run("lanternfold --profile ada.toml doctor").contains("last backup"));
+    shell.run(
+        "for node in server-{0..4}; do
+          stop $node; echo $(($(cat $node/backed-up-at) - 3 * 86400)) >$node/backed-up-at; start $node; lanternfold node wait $node
+        done",
+    );
+    shell.prints("lanternfold --profile ada.toml doctor", "The last backup is 3 days old.");
+
+    // Even a copy of the folder from before the revocation lets nobody back in.
+    let printed = shell.run(&blocks[1].replace("reissue ../tenant", "reissue ../old-copy"));
+    assert!(printed.contains("reader \"ada\"") && !printed.contains("leaver"), "{printed}");
+    assert_eq!(shell.run("grep -rlE 'iqbal|Dismissed|Housing|Settle' ../vault || find . -name 'share-*'"), "");
+    shell.run("for who in clerk other; do lanternfold profile accept ../$who.toml grants/$who-*; done");
+    shell.prints("lanternfold --profile ../ada.toml get --collection Housing advice", "Settle.");
+    shell.refuses("--profile ../other.toml get --collection Housing advice", 6, "not a member");
+    shell.run("lanternfold --profile ../clerk.toml put --collection Housing ../advice --name more");
+    shell.prints("lanternfold tenant collection list", "clerk");
+    shell.run("grep -q '^restore_days = 90' tenant/library.toml; grep -q '^long_documents = true' tenant/library.toml");
+    shell.prints("lanternfold tenant sign", "Roster 1 is in");
+    shell.refuses("--profile ../ada.toml backup ../vault", 6, "role backup");
+    shell.run("lanternfold profile accept ../nightly.toml grants/nightly-*");
+    shell.refuses("--profile ../nightly.toml backup ../vault", 2, "another library's backup");
+}
