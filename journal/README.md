@@ -77,6 +77,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [shard-format](decisions/shard-format.md) | Why does a server keep a file for each piece, and copy them all into huge pages? |
 | [healing](decisions/healing.md) † | How does a server that is late, empty or damaged catch up, and why does its disk not fill? |
 | [one-schedule](decisions/one-schedule.md) | How do long reads, rebuilds and commits share a server with plain reads, and long reads a pass? |
+| [long-reads-at-scale](decisions/long-reads-at-scale.md) | How does a long read end when its class takes a server seconds or minutes to read? |
 | [peers-rebuild](decisions/peers-rebuild.md) | Why do its peers rebuild a wiped server's pieces? |
 | [rebuilding-once](decisions/rebuilding-once.md) | How do several wiped servers share each stripe's fetching, without talking to each other? |
 | [roster-and-credentials](decisions/roster-and-credentials.md) † | How do 40 operators set up a library, and change it while it runs, without sharing keys? |

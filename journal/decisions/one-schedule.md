@@ -78,16 +78,7 @@ A piece is hashed when it is first read after a start. From then on a CRC of it 
 | One circle over all pieces, whatever the range | Every query then ends after the whole class, and beyond 4.4 s all fail together. With a circle for each range, the oldest end first |
 | Map the files | A scan thread would wait for the disk |
 
-### What is left, for ten million documents
-
-This was not measured with a large class. By calculation it does not yet carry 25 reads a second over 15 GB:
-
-- A reader fetches its first range alone, and then eight at a time. So 16 slots take three rounds of the class, where one would do. A server could work out all 16 at the first query, for 4 MB of totals, or the reader could ask for all at once.
-- Pieces are copied from Linux's cache at each pass, and only two circles go round at once. At 375 G multiply-adds a second the class belongs in packs, on workers. Each range is then a region, whose view is its rows' pieces,
-  and `Passes::totals` is the one place to send it there.
-- Readers of a larger class share only when they happen to be at the same range. Have each begin at the range that a common clock gives, and go round: that follows from no document. But leases assume that ranges go from first to last.
-- A range must end within 4.4 s. For a class whose range takes longer, the totals must outlive the call, so that a query that is sent again goes on where it was.
-- A row of one document has 24 ranges in each piece, which is read for each of them.
+That did not carry ten million documents. [Another entry](long-reads-at-scale.md) has what does, and why the long classes have a circle for each stripe after all.
 
 ## Rebuilding six at once
 

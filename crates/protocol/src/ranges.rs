@@ -5,12 +5,28 @@
 //! queries have factors for every point, and each range takes those that it needs. A server adds the two scans together.
 //! Whichever kind of row does not hold the document is aimed at an empty row, and so adds only to the interference.
 
+use std::time::Duration;
+
 use lanternfold_scheme::{Pads, Query, QueryLengthError, Scheme, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Class;
+use crate::catalog::{Class, Limits};
 use crate::fresh;
 use crate::messages::Ask;
+use crate::timing::ATTEMPT_LATE;
+
+/// A server whose disk is slow, or shared with other passes, still reads so many pieces a second for one pass.
+const SLOWEST_PASS: f64 = 250.0;
+
+/// How much longer than a usual wait a server may need to read so many pieces.
+pub fn grace_for(pieces: usize) -> Duration {
+    time_for_a_pass(pieces).saturating_sub(ATTEMPT_LATE / 2)
+}
+
+/// The longest that a server should need to read so many pieces of the wide rows.
+pub fn time_for_a_pass(pieces: usize) -> Duration {
+    Duration::from_secs_f64(pieces as f64 / SLOWEST_PASS)
+}
 
 /// One range of a long retrieval. Every peer sees it, and it follows from the class and the snapshot alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +40,16 @@ pub struct Range {
 }
 
 impl Range {
+    /// Whether its class is one of those that come within seconds, however large the library is.
+    pub fn is_short(self) -> bool {
+        self.class.slots() <= Limits::ENCLOSED_SLOTS
+    }
+
+    /// Whether its rows are so many that their pass may outlast a usual wait. Otherwise most of its cost is its messages.
+    pub fn is_heavy(self) -> bool {
+        !grace_for(self.rows[0].saturating_add(self.rows[1]) as usize).is_zero()
+    }
+
     /// The queries for each share, end to end, and their pads.
     pub fn prepare(self, scheme: &Scheme) -> (Vec<Query>, Vec<Pads>) {
         let [(shared, mut pads), (own, more)] =

@@ -91,7 +91,8 @@ pub const NODE_PATIENCE: Duration = ms(5000);
 /// A reader gives up after this long without the bytes that are due, unless its options say otherwise. That leaves each of
 /// five relays and the servers a turn.
 pub const READ_PATIENCE: Duration = ms(20_000);
-/// No node works on a query for longer, or keeps its sums. The reader then tries another route, with fresh queries.
+/// No node works on a call for a query for longer, or keeps its sums. The reader then tries another route, with fresh queries.
+/// Only a range of a long class goes on, if it is sent again.
 /// A writer has by then stopped looking for a librarian that hears from the servers.
 pub const QUERY_LIFETIME: Duration = ms(4400);
 /// A relay that owes a reply and sends nothing at all for this long is taken to be in trouble.

@@ -1,6 +1,7 @@
 //! Prepared queries that readers have sent ahead. Losing one costs its reader a round trip and an upload.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -40,7 +41,7 @@ impl Parked {
         let (look_up, aim) = (Some(look_up), Bytes::copy_from_slice(aim));
         self.0
             .lock()
-            .insert((account.id(), id), Set { sealed, look_up, aim, uses: 1, wanted_at: Instant::now(), memory });
+            .insert((account.id(), id), Set { sealed, look_up, aim, uses: 0, wanted_at: Instant::now(), memory });
         Ok(())
     }
 
@@ -88,19 +89,29 @@ impl Parked {
     pub fn aim(&self, account: &Arc<Account>, id: ParkingId, aim: &[u8]) -> Result<(), Refusal> {
         let mut sets = self.0.lock();
         let set = sets.get_mut(&(account.id(), id)).ok_or(Refusal::Missing)?;
-        set.memory.push(account.reserve(aim.len())?);
-        set.aim = Bytes::copy_from_slice(aim);
+        if set.aim != aim {
+            set.memory.push(account.reserve(aim.len())?);
+            set.aim = Bytes::copy_from_slice(aim);
+        }
         Ok(())
     }
 
-    /// A set for ranges, and its aim. It stays until all of them have been asked for, in whatever order.
-    pub fn reuse(&self, account: &Account, id: ParkingId, ranges: usize) -> Result<(Vec<Bytes>, Bytes), Refusal> {
+    /// A set for ranges, and its aim.
+    pub fn reuse(&self, account: &Account, id: ParkingId) -> Result<(Vec<Bytes>, Bytes), Refusal> {
         let mut sets = self.0.lock();
-        let set = sets.remove(&(account.id(), id)).ok_or(Refusal::Missing)?;
-        let kept = (set.sealed.clone(), set.aim.clone());
-        let uses = set.uses + 1;
-        sets.extend((uses < ranges).then(|| ((account.id(), id), Set { uses, wanted_at: Instant::now(), ..set })));
-        Ok(kept)
+        let set = sets.get_mut(&(account.id(), id)).ok_or(Refusal::Missing)?;
+        set.wanted_at = Instant::now();
+        Ok((set.sealed.clone(), set.aim.clone()))
+    }
+
+    /// Such a set stays until all of its `ranges` have been answered, in whatever order.
+    pub fn note_answer(&self, account: &Account, id: ParkingId, ranges: usize) {
+        if let Entry::Occupied(mut set) = self.0.lock().entry((account.id(), id)) {
+            set.get_mut().uses += 1;
+            if set.get().uses >= ranges {
+                set.remove();
+            }
+        }
     }
 
     /// Drops the sets of readers who have left, for ever.

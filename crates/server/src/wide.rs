@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use lanternfold_protocol::catalog::{Head, Limits};
+use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{Lacking, Shelve};
-use lanternfold_protocol::queries::Axes;
+use lanternfold_protocol::queries::{Axes, Span, digest_of_aim};
 use lanternfold_protocol::ranges::Range;
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{Account, Refusal};
@@ -21,7 +21,7 @@ pub use self::coverings::Coverings;
 pub use self::leases::Leases;
 use self::leases::Needed;
 pub(crate) use self::passes::Passes;
-use self::passes::{Rows, Terms};
+use self::passes::{Asked, Rows, Terms};
 use crate::Server;
 use crate::kept::Lanes;
 use crate::scan::{Chores, FarLanes, Term, Traffic, add};
@@ -108,6 +108,11 @@ impl Server {
         if !self.members().roster.long_documents {
             return Err(Refusal::Behind);
         }
+        let digest = digest_of_aim(head.id, Span::Range(range), axes, &[aim, prepared.as_bytes()].concat());
+        let asked = Asked { account, range, digest };
+        if let Some(totals) = self.passes.go_on((self, &self.work), asked).await {
+            return totals.map(Lanes::Here);
+        }
         let scheme = axes.scheme(&self.scheme);
         let needed = self.soon(|inventory| inventory.covering(&scheme, head.id, range)).await??;
         let queries = range.finish(&scheme, self.share, prepared, aim);
@@ -121,7 +126,7 @@ impl Server {
         let mut rest = Vec::from_iter(needed.iter().map(term));
         drop(coefficients);
 
-        let workers = self.scanner.clone().elsewhere().filter(|_| range.class.slots() <= Limits::ENCLOSED_SLOTS);
+        let workers = self.scanner.clone().elsewhere().filter(|_| range.is_short());
         let far = workers.and_then(|workers| workers.begin_range(scheme, &mut rest));
         if let Some(far) = far.as_ref().filter(|_| rest.is_empty()) {
             self.work.short_ranges.pay(Traffic::of(3, scheme.answer_bytes())).await;
@@ -132,7 +137,7 @@ impl Server {
             add(terms.entry(root).or_insert_with(|| vec![0; scheme.lanes]), &by_lane);
         }
         let buffer = self.kept.lock().spare_buffer();
-        let here = self.passes.totals((self, &self.work), account, range, terms, buffer).await?;
+        let here = self.passes.totals((self, &self.work), asked, terms, buffer).await?;
         Ok(match far {
             Some(far) => Lanes::Far(Arc::new(PartlyFar { scheme, far, here })),
             None => Lanes::Here(here),

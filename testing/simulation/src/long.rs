@@ -169,6 +169,7 @@ fn ranges_that_reach_the_relay_out_of_order_need_their_queries_only_once() {
             use lanternfold_protocol::messages::{Queries, Retrieve};
             use lanternfold_protocol::queries::Span;
             let mut delay = 0;
+            *counted.lock() += usize::from(matches!(request, Request::Park(_)));
             if let Request::Retrieve(Retrieve { queries, span: Span::Range(range), .. }) = &request {
                 *counted.lock() += usize::from(matches!(queries, Queries::ToKeep(..)));
                 delay = if range.number == 14 { 300 } else { 0 };

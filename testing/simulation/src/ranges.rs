@@ -104,6 +104,7 @@ fn three_long_reads_and_a_plain_one_end_within_30_s_on_a_starved_device_while_wr
             let is_a_set = matches!(
                 request,
                 Request::Retrieve(Retrieve { queries: Queries::Enclosed(_) | Queries::ToKeep(..), .. })
+                    | Request::Park(_)
             );
             let processor = processor.clone();
             let slowly = async move {

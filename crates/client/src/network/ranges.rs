@@ -1,22 +1,23 @@
 //! The ranges of a long retrieval, which follow its plain part at the same snapshot.
 //!
-//! All of it follows from the class, from refusals and from the clock. Each reply goes into the spool unread, and this half
+//! All of it follows from the class, from the shapes of the rows, from refusals and from the clock. Each reply goes into the spool unread, and this half
 //! never learns which ranges are empty. An attempt by another route has fresh queries, and fetches only what is missing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
-use lanternfold_protocol::catalog::{Class, Limits};
+use lanternfold_protocol::catalog::Class;
 use lanternfold_protocol::fresh;
-use lanternfold_protocol::messages::{ParkingId, Queries};
+use lanternfold_protocol::messages::{Park, ParkingId, Queries};
 use lanternfold_protocol::queries::{Aimed, Axes, Prepared, Span};
-use lanternfold_protocol::ranges::Range;
+use lanternfold_protocol::ranges::{Range, grace_for};
 use lanternfold_protocol::runtime::{Instant, sleep};
 use lanternfold_protocol::timing::{ATTEMPT_LATE, QUERY_LIFETIME, RETRY_PAUSE};
-use lanternfold_protocol::{Refusal, offload};
+use lanternfold_protocol::{Account, Refusal, offload};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -35,7 +36,7 @@ use crate::{Cause, Error};
 
 /// So many have a budget of retries and a cap between them.
 const RANGES_IN_A_STRETCH: usize = 64;
-/// Enough to keep a line busy. On a slow one more would only queue, and all be late together.
+/// Enough to keep a line busy. Without a relay, more would only queue on a slow one, and all be late together.
 const AT_ONCE: usize = 8;
 /// A route is left when it has had no room or no time for one range so often.
 const TRIES: u8 = 4;
@@ -52,8 +53,11 @@ struct Ranges<'a> {
     proven: Mutex<Option<Set>>,
     /// Whether any route has said that the lease on the snapshot is over.
     has_expired: AtomicBool,
-    /// How many ranges an attempt keeps under way.
+    /// How many ranges an attempt keeps under way, and how many it does while none is turned away.
     window: AtomicUsize,
+    widest: usize,
+    /// A range that takes less has met no queue.
+    quick: Duration,
     /// When each range was last asked for, as long as that call lasts.
     asked: Mutex<BTreeMap<u16, Weak<Instant>>>,
     transfer: Transfer<'a>,
@@ -67,7 +71,9 @@ struct Set {
     queries: Aimed,
     /// What the relay keeps it as.
     id: ParkingId,
-    has_left: bool,
+    /// Whether the relay has taken the queries, and whether it has shown that it has their aim.
+    is_parked: bool,
+    is_kept: AtomicBool,
     /// What one of one axis takes of the device's [room](super::room).
     _room: Option<OwnedSemaphorePermit>,
 }
@@ -83,10 +89,25 @@ impl NetworkHalf {
         finding: Finding,
         failover: Failover<'_>,
     ) -> Result<bool, Error> {
-        let first = snapshot.index.wide().first_range(class, snapshot.head.number());
-        let transfer = self.downloads.begin(class.slots() * self.members().roster.scheme.slot_bytes);
+        let (wide, scheme) = (snapshot.index.wide(), self.members().roster.scheme);
+        let first = wide.first_range(class, snapshot.head.number());
+        // What the servers may need beyond a usual wait. A short class is late in time for another route to serve it.
+        let grace = |numbers| {
+            let pieces = wide.pieces(&scheme, class, snapshot.head.number(), numbers);
+            grace_for(pieces).min(if first.is_short() { ATTEMPT_LATE } else { LONGEST_DOWNLOAD })
+        };
+        let transfer = self.downloads.begin(class.slots() * scheme.slot_bytes);
+        // A relay sets a reply's memory aside for each, and the credential's plain reads need some too.
+        let most_bytes = (Account::mebibytes_at(self.rate as usize) as u64) << 19;
+        let has_room = self.downloads.progress().is_some_and(|(done, all)| all - done <= most_bytes);
+        // Ranges that are asked for together share a pass: those of a short class, and those that lie in one stripe of a row.
+        let (in_a_stretch, widest) = match grace(0..scheme.seats) {
+            _ if first.is_short() && first.is_heavy() && has_room => (RANGES_IN_A_STRETCH, class.slots().max(AT_ONCE)),
+            grace if first.is_short() || grace.is_zero() => (RANGES_IN_A_STRETCH, AT_ONCE),
+            _ => (scheme.seats, scheme.seats),
+        };
         let (missing, proven, has_expired, asked, scratch) = Default::default();
-        let (half, window) = (self, AT_ONCE.into());
+        let (half, window) = (self, widest.into());
         let ranges = Ranges {
             half,
             aimer,
@@ -97,17 +118,21 @@ impl NetworkHalf {
             proven,
             has_expired,
             window,
+            widest,
+            quick: ATTEMPT_LATE / 2 + grace(0..in_a_stretch).min(ATTEMPT_LATE),
             asked,
             transfer,
             scratch,
         };
 
-        let (mut turn, mut next) = (failover.turn, Some(failover));
+        let (mut turn, mut next) = (failover.turn, Some(failover.allowing(grace(0..in_a_stretch))));
         let missing = || ranges.missing.lock().len();
-        for stretch in Vec::from_iter(0..class.slots() as u16).chunks(RANGES_IN_A_STRETCH) {
-            ranges.missing.lock().extend(stretch);
+        for start in (0..class.slots()).step_by(in_a_stretch) {
+            let stretch = start..class.slots().min(start + in_a_stretch);
+            ranges.missing.lock().extend(stretch.clone().map(|number| number as u16));
             while let lacked @ 1.. = missing() {
-                let (failover, began) = (next.take().unwrap_or_else(|| Failover::new(self, turn)), Instant::now());
+                let afresh = || Failover::new(self, turn).allowing(grace(stretch.clone()));
+                let (failover, began) = (next.take().unwrap_or_else(afresh), Instant::now());
                 let outcome = failover.run(|attempt| ranges.attempt(attempt)).await;
                 match outcome {
                     Err(Error::Refused(_)) if ranges.has_expired.load(Relaxed) => return Ok(false),
@@ -155,11 +180,11 @@ impl Ranges<'_> {
         attempt.note_pinned()?;
 
         let mut numbers = self.missing.lock().clone();
-        // The first brings the relay the set, which the others only name.
-        if let Some(number) = (is_relayed && !set.has_left).then(|| numbers.pop_first()).flatten() {
+        // One range goes alone if it must bring the relay the set, or an aim of one axis, which the others then only name.
+        let is_light = set.is_kept.load(Relaxed) || set.is_parked && set.queries.axes == Axes::Usual;
+        if let Some(number) = (is_relayed && !is_light).then(|| numbers.pop_first()).flatten() {
             self.fetch_all(attempt, &set, [number].into()).await?;
         }
-        let set = Set { has_left: true, ..set };
         let members = self.half.members();
         tokio::select! {
             biased;
@@ -183,7 +208,15 @@ impl Ranges<'_> {
         let (members, span) = (half.members(), Span::Range(self.first));
         let (scheme, head) = (axes.scheme(&members.roster.scheme), *head);
         let (Prepared { sealed, secrets }, parked, _room) = match axes {
-            Axes::Usual => (attempt.preparing(Ready::new(members, keys, span, 0)).await.prepared, None, None),
+            Axes::Usual => {
+                let prepared = attempt.preparing(Ready::new(members, keys, span, 0)).await.prepared;
+                let park = Park { id: fresh::random(), first: 0, sealed: prepared.sealed.clone() };
+                let parked = match attempt.route.relay() {
+                    Some(relay) => Some(park.id).zip(relay.call(park).await.ok()).map(|(id, ())| id),
+                    None => None,
+                };
+                (prepared, parked, None)
+            }
             Axes::One => half.large_set(attempt, &keys, span, 0).await?.into_parts(),
         };
         let order = Order {
@@ -198,8 +231,8 @@ impl Ranges<'_> {
         };
         let Aim { number, bytes } = attempt.aim(self.aimer, order).await?;
         let queries = Aimed { head, sealed, aim: bytes, span, axes };
-        let id = parked.unwrap_or_else(fresh::random);
-        Ok(Set { route: attempt.route.clone(), number, queries, id, has_left: false, _room })
+        let (id, is_parked) = (parked.unwrap_or_else(fresh::random), parked.is_some());
+        Ok(Set { route: attempt.route.clone(), number, queries, id, is_parked, is_kept: false.into(), _room })
     }
 
     /// Busy servers give ranges only a share of their time, and the readers decide how many wait for that. So a range that is
@@ -212,24 +245,24 @@ impl Ranges<'_> {
             }
             (number, self.fetch(attempt, set, number).await, asked.elapsed())
         };
+        let most = if attempt.route.relay().is_some() { self.widest } else { AT_ONCE };
         loop {
-            while running.len() < self.window.load(Relaxed)
+            while running.len() < self.window.load(Relaxed).min(most)
                 && let Some((number, asked)) = self.take_next(&mut numbers)
             {
                 running.push(fetch(number, asked, refusals.contains_key(&number)));
             }
             let Some((number, outcome, took)) = running.next().await else { return Ok(()) };
             match outcome {
-                Ok(true) if took < ATTEMPT_LATE / 2 => {
-                    self.window.store(AT_ONCE.min(self.window.load(Relaxed) + 1), Relaxed)
+                Ok(true) if took < self.quick => {
+                    self.window.store(self.widest.min(self.window.load(Relaxed) + 1), Relaxed)
                 }
                 Ok(_) => {}
                 Err(refusal @ (Refusal::Busy | Refusal::TimedOut)) => {
                     self.window.store(1, Relaxed);
                     let refused = refusals.entry(number).or_default();
                     *refused += 1;
-                    // A relay keeps a set for one use a range, and one of one axis is too large to enclose after that.
-                    if *refused == TRIES || set.queries.axes == Axes::One {
+                    if *refused == TRIES {
                         return Err(refusal);
                     }
                     numbers.insert(number);
@@ -244,7 +277,7 @@ impl Ranges<'_> {
     fn take_next(&self, numbers: &mut BTreeSet<u16>) -> Option<(u16, Arc<Instant>)> {
         let (mut asked, now) = (self.asked.lock(), Arc::new(Instant::now()));
         asked.retain(|_, at| at.upgrade().is_some_and(|at| at.elapsed() < QUERY_LIFETIME));
-        let is_narrowed = self.window.load(Relaxed) < AT_ONCE;
+        let is_narrowed = self.window.load(Relaxed) < self.widest;
         let number = *numbers.iter().find(|number| !is_narrowed || !asked.contains_key(number)).or(numbers.first())?;
         numbers.remove(&number);
         asked.insert(number, Arc::downgrade(&now));
@@ -259,11 +292,15 @@ impl Ranges<'_> {
         let (members, span) = (self.half.members(), Span::Range(Range { number, ..self.first }));
         let (scheme, queries) =
             (set.queries.axes.scheme(&members.roster.scheme), Aimed { span, ..set.queries.clone() });
-        let parked = (queries.axes == Axes::One).then_some(Queries::Parked(set.id));
-        let short = set.has_left.then_some(Queries::Kept(set.id)).or(parked);
-        let ways = (short, Queries::ToKeep(set.id, queries.sealed.clone()));
         let answered = loop {
-            match self.half.send(attempt, &members, queries.clone(), ways.clone(), attempt.time_left()).await {
+            let (parked, sent) = (set.is_parked.then_some(Queries::Parked(set.id)), Instant::now());
+            let short = set.is_kept.load(Relaxed).then_some(Queries::Kept(set.id)).or(parked);
+            let ways = (short, Queries::ToKeep(set.id, queries.sealed.clone()));
+            match self.half.send(attempt, &members, queries.clone(), ways, attempt.time_left()).await {
+                // A pass may outlast any call. The servers go on with a query for as long as it comes again.
+                Err(Refusal::Busy | Refusal::TimedOut) if !self.first.is_short() && attempt.has_grace() => {
+                    sleep(ATTEMPT_LATE.saturating_sub(sent.elapsed())).await
+                }
                 // A quick line can outrun the credential's allowance. A route that goes on saying so is late, like any other.
                 Err(Refusal::Throttled) => sleep(RETRY_PAUSE).await,
                 // Fresh queries would not help. It may be a relay's lie, so the other routes have their say first.
@@ -274,9 +311,10 @@ impl Ranges<'_> {
                 outcome => break outcome?,
             }
         };
+        set.is_kept.store(true, Relaxed);
         let (replies, put_by) = match answered.with_spares().await {
             // Memory has no room for so many spare sums.
-            Replies::Answers(answers) if self.first.class.slots() > Limits::ENCLOSED_SLOTS => {
+            Replies::Answers(answers) if !self.first.is_short() => {
                 let (fold, scratch) = (answers.0.fold(&scheme).ok_or(Refusal::Malformed)?, self.scratch.clone());
                 (Replies::Fold(fold), offload(move || PutBy::new(scratch, answers)).await)
             }

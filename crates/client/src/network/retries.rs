@@ -3,6 +3,7 @@
 //! - **It hedges on silence.** An attempt ages, and each byte that is due makes it younger again, by the time that a slow
 //!   line needs for it. When every attempt is late or over, another begins. The late ones keep running.
 //! - **A relay that [trickles](super::trickle) is left as soon as one that is silent,** for the one that has been quicker.
+//! - **An attempt does not age while the servers may still be reading** the wide rows that it has asked for.
 //! - **Time in which the device could not hear counts against nobody:** while it is paused, or its line is full of what is
 //!   due. An attempt that a pause has spoiled is made again.
 //! - **It has a budget:** five relays and then a last resort, each with so many fresh starts. No one party's word is final,
@@ -45,6 +46,8 @@ pub struct Retries {
     now: Duration,
     /// How long the first route had been at an earlier part of the operation.
     spent: Duration,
+    /// What each attempt has for the servers' pass.
+    grace: Duration,
     attempts: Vec<Attempt>,
     /// When to give up, unless more bytes come.
     end: Duration,
@@ -106,6 +109,8 @@ struct Attempt {
     had_quorum: bool,
     began: Duration,
     age: Duration,
+    /// It works for so much longer before it ages.
+    grace: Duration,
     /// The bytes that have made it younger.
     credited: u64,
     steps: u32,
@@ -192,7 +197,17 @@ impl Retries {
 
     /// For the next part of the same operation, which has only the time that is left.
     pub fn sequel(&self) -> Self {
-        Self { spent: self.now, ..Self::new(self.time_left()) }
+        Self { spent: self.now, grace: self.grace, ..Self::new(self.time_left()) }
+    }
+
+    /// The servers may need so much longer than usual. The cap leaves that to two attempts, one after the other.
+    pub fn allow(&mut self, grace: Duration) {
+        (self.deadline, self.end) = (self.deadline.saturating_add(2 * grace), self.end.saturating_add(2 * grace));
+        self.grace = grace;
+    }
+
+    pub fn has_grace(&self, number: usize) -> bool {
+        !self.attempts[number].grace.is_zero()
     }
 
     /// The device has been paused for this much of the time up to the next [`Self::advance`].
@@ -242,9 +257,11 @@ impl Retries {
                 time_for(bytes, SLOW_LINE)
             };
             let waited = if attempt.preparing > 0 { Duration::ZERO } else { counted };
+            let forgiven = if attempt.phase == Phase::Working { waited.min(attempt.grace) } else { Duration::ZERO };
+            attempt.grace -= forgiven;
             // Once it is late, the bytes may be those of its hedge.
             let least = if attempt.age >= ATTEMPT_LATE { ATTEMPT_LATE } else { Duration::ZERO };
-            attempt.age = (attempt.age + waited).saturating_sub(credit).max(least);
+            attempt.age = (attempt.age + waited - forgiven).saturating_sub(credit).max(least);
         }
         if self.attempts.iter().any(|attempt| attempt.phase == Phase::Downloading) {
             self.downloading += span;
@@ -259,7 +276,7 @@ impl Retries {
     /// Returns the new attempt's number.
     pub fn begin(&mut self, is_direct: bool) -> usize {
         let had_quorum = self.has_seen_quorum();
-        self.attempts.push(Attempt { is_direct, had_quorum, began: self.now, ..Attempt::default() });
+        self.attempts.push(Attempt { is_direct, had_quorum, began: self.now, grace: self.grace, ..Attempt::default() });
         self.attempts.len() - 1
     }
 
@@ -660,7 +677,7 @@ impl Attempt {
     }
 
     fn may_trickle(&self) -> bool {
-        self.phase == Phase::Working && self.preparing == 0 && !self.has_trickled
+        self.phase == Phase::Working && self.preparing == 0 && self.grace.is_zero() && !self.has_trickled
     }
 
     fn lacked_servers(&self) -> bool {

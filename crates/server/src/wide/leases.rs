@@ -1,15 +1,15 @@
 //! Which wide rows each snapshot has, for as long as a long retrieval may need to know. No I/O.
 //!
 //! Such a retrieval outlasts its snapshot. Nothing but the dropping of a row takes anything from it, so a dropped row is
-//! *leased* to the snapshots that had it, for as long as a slow line takes to get past its last range. Nobody asks for a
-//! lease or renews one, so every server has it, and no reader can make it longer. Deleting one of its documents cuts it
+//! *leased* to the snapshots that had it, for as long as a slow line and a slow disk take to get past its last range. Nobody
+//! asks for a lease or renews one, so every server has it, and no reader can make it longer. Deleting one of its documents cuts it
 //! short.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use lanternfold_protocol::catalog::{Commit, Limits, NameTag, RowId, SnapshotId, WideRow, WideRows};
-use lanternfold_protocol::ranges::Range;
+use lanternfold_protocol::ranges::{Range, time_for_a_pass};
 use lanternfold_protocol::timing::{CATCH_UP_WAIT, CHORE_PAUSE, HOLD_LIFETIME, RETENTION, lease};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::{AccountId, Refusal};
@@ -158,6 +158,9 @@ impl Leases {
 
     /// Ends what has run out. Returns the roots that must stay although no snapshot here has them.
     pub fn sweep(&mut self) -> impl Iterator<Item = Digest> {
+        // One retrieval of the longest class reads each piece once.
+        let reading = time_for_a_pass(self.rows.values().map(|(row, _)| row.roots.len()).sum());
+        let lease = |slots| lease(slots) + reading;
         for (id, dropped) in self.dropped.extract_if(.., |_, it| it.at.elapsed() > lease(Limits::MOST_SLOTS)) {
             self.rows.remove(&id);
             self.oldest = self.oldest.max(dropped.by);

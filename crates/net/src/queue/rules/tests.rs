@@ -16,7 +16,7 @@ use Event::*;
 /// A round is 800 ms. A burst is over after 1.5 s, and a queue that stands keeps nobody for 100 ms.
 fn limits(first_places: usize, most_places: usize) -> Limits {
     let (round, standing_wait) = (Duration::from_millis(800), Some(Duration::from_millis(100)));
-    Limits { round, easy_round: round, longest_wait: QUEUE_WAIT, standing_wait, first_places, most_places }
+    Limits { round, easy_round: round, standing_wait, ..Limits::of_a_scan(first_places, most_places) }
 }
 
 /// For each line, how many have places, wait, and were turned away.

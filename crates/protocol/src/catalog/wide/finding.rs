@@ -104,6 +104,15 @@ impl WideIndex {
         Range { class, rows, number: 0 }
     }
 
+    /// How many pieces a server reads for these ranges of it, if it is asked for all at once.
+    pub fn pieces(&self, scheme: &Scheme, class: Class, snapshot: u64, ranges: std::ops::Range<usize>) -> usize {
+        let of_row = |row: &Indexed| {
+            let (in_a_piece, end) = ([1, scheme.seats][row.kind()], ranges.end.min(row.slots.into()));
+            if ranges.start < end { end.div_ceil(in_a_piece) - ranges.start / in_a_piece } else { 0 }
+        };
+        self.covered(class, snapshot).map(of_row).sum()
+    }
+
     /// The rows that such a retrieval covers.
     pub fn rows(&self, class: Class, snapshot: u64) -> BTreeSet<RowId> {
         self.covered(class, snapshot).map(|row| row.id).collect()

@@ -21,7 +21,13 @@ use Event::*;
 /// What follows the last event, when 38 of 40 servers are asked for one sum each and are expected to take 100 ms.
 fn after(events: &[Event], fetching: Duration) -> String {
     let scheme: Scheme = Settings::default().try_into().unwrap();
-    let plan = Plan { asked: 38, widths: [6].into_iter().collect(), expected: Duration::from_millis(100), fetching };
+    let plan = Plan {
+        asked: 38,
+        widths: [6].into_iter().collect(),
+        expected: Duration::from_millis(100),
+        fetching,
+        slack: Duration::ZERO,
+    };
     let (started, mut health, mut sent) = (Instant::now(), [Health::default(); 40], [None; 40]);
     let (mut hedge, mut now, mut next) = (Hedge::new(scheme, plan, 0..40, started), started, Next::Decode);
     for event in [At(0)].iter().chain(events) {
