@@ -16,7 +16,7 @@ At ten million documents the class of 16 slots is 15 GB a server, in about 17,00
 
 | Change | What it gains by itself |
 | --- | --- |
-| The set goes ahead in a `Park`. From 188 rows on, all ranges then leave at once | One turn and a round trip, where there were three turns. The set is about 70 KB and goes once. Each range encloses the aim of 4 KB. Together that is 55 ms at 20 Mbit/s |
+| The set goes ahead in a `Park`, and then all ranges leave at once | One turn and a round trip, where there were three turns. The set is about 70 KB and goes once. Each range encloses the aim of 4 KB. Together that is 55 ms at 20 Mbit/s |
 | From 188 rows on, a relay has 256 fixed places for short classes, and 96 for the others | Five relays carry the 600, with room for chance |
 | An attempt has a grace, which follows from the number of pieces | It is late after 3 s, and no trickler in the first 1.5 s. A library of under 188 pieces has none |
 | A relay waits up to 0.5 s longer for a late range | Servers whose turns differ by a third draw no further sums |
@@ -51,6 +51,7 @@ It needs no lease after its first call. A dropped row's lease is longer by the t
 
 - Asking every server, and the fixed places, first applied to every library. Two tests of small, starved ones failed. There a range costs its messages and not its pass, so places that adapt are right.
 - In a new test, four readers of 16 slots met servers that gave 2.5 ranges a second, and one was refused for overload. We blamed the fixed places, which then began at 12 rows, and next the 16 ranges at once. It fails without either.
+- With the `Park` and only eight at once, a read that had found no relay left a slow line too full for the next, in the simulation. With 16 it does not. Why was not traced, and a device that is short of memory still keeps eight.
 
 ## What is left
 

@@ -102,7 +102,7 @@ impl NetworkHalf {
         let has_room = self.downloads.progress().is_some_and(|(done, all)| all - done <= most_bytes);
         // Ranges that are asked for together share a pass: those of a short class, and those that lie in one stripe of a row.
         let (in_a_stretch, widest) = match grace(0..scheme.seats) {
-            _ if first.is_short() && first.is_heavy() && has_room => (RANGES_IN_A_STRETCH, class.slots().max(AT_ONCE)),
+            _ if first.is_short() && has_room => (RANGES_IN_A_STRETCH, class.slots().max(AT_ONCE)),
             grace if first.is_short() || grace.is_zero() => (RANGES_IN_A_STRETCH, AT_ONCE),
             _ => (scheme.seats, scheme.seats),
         };
