@@ -58,6 +58,18 @@ The least is 1%, since each replacement also leaves a version. A night works on 
 | A new epoch or a new library | A new library. Under the old key, the genesis would be sealed under the first generation, which removed members have |
 | `doctor` and the metric | The maker tells every node, and each stores the time. A commit would have needed a role that writes |
 
+## What a review found
+
+A review made within the project found these, and each is mended.
+
+| Fault | Cause |
+| --- | --- |
+| An earlier night gave back a purged document's copy in another collection, if that had been deleted and had expired | Its bytes were held only against the marks of its own collection |
+| It gave back the purged text of a PDF that had been moved | A text's moves are logged under its PDF's name |
+| It gave back a document that was stored and purged within a stretch that a declared loss gave up | Only the last night was asked. Now the last before each loss is too |
+| `--check` passed a long document's file that had no bytes and a right checksum | That stood for a row which does not match its stub, and nothing vouches for it |
+| On a full disk `--keep` never let a night go | It began by adding one |
+
 ## What is left
 
 - A server reads its whole piece for each request for bands, and some get two or three. So servers do about as much as for an export, apart from sending.

@@ -164,7 +164,7 @@ impl Adding {
     async fn row(self, row: Arc<WideRow>) -> Outcome {
         let (folder, scheme, lodgers) = (self.folder.clone(), self.members.roster.scheme, row.lodgers.clone());
         let look =
-            move || Vec::from_iter(lodgers.iter().map(|it| volumes::read_long(&folder, &scheme, it.stub).is_err()));
+            move || Vec::from_iter(lodgers.iter().map(|it| volumes::check_long(&folder, &scheme, it.stub).is_err()));
         let lacks = offload(look).await;
         if !lacks.contains(&true) {
             return Ok(Ok(()));

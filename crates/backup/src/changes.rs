@@ -334,9 +334,17 @@ mod tests {
                 }
 
                 // A liar can make it fail, and nothing else.
-                pieces[1].data = pieces[1].data.iter().map(|byte| byte ^ 1).collect();
-                let (seats, _) = updated(scheme, &new, &earlier, &pieces);
-                assert!(seats.is_none_or(|seats| seats.documents().eq(stripe.seats.documents())));
+                let before = earlier.encode(&scheme, CommitAttempt::default(), 0).1;
+                for liar in [0, 1] {
+                    let mut stale = before[liar].data.to_vec();
+                    stale.resize(piece, 0);
+                    for lie in [pieces[liar].data.iter().map(|byte| byte ^ 1).collect(), stale.into()] {
+                        let truth = std::mem::replace(&mut pieces[liar].data, lie);
+                        let (seats, _) = updated(scheme, &new, &earlier, &pieces);
+                        assert!(seats.is_none_or(|seats| seats.documents().eq(stripe.seats.documents())));
+                        pieces[liar].data = truth;
+                    }
+                }
             }
         }
     }

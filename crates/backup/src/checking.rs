@@ -28,7 +28,7 @@ impl Backup {
         });
         let names = needs.names.par_iter().map(|&digest| catalog::read_blob(folder, digest).err());
         let volumes = needs.volumes.par_iter().map(|(_, it)| volumes::read_volume(folder, &needs.scheme, it).err());
-        let long = needs.long.par_iter().map(|&stub| volumes::read_long(folder, &needs.scheme, stub).err());
+        let long = needs.long.par_iter().map(|&stub| volumes::check_long(folder, &needs.scheme, stub).err());
         let others = names.chain(volumes).chain(long).chain(left_over.par_iter().map(|it| folder.checked(it).err()));
         let flaws = stripes.chain(others.map(Vec::from_iter)).inspect(|_| progress.inc(1));
 

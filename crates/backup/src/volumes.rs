@@ -44,6 +44,11 @@ pub fn read_long(folder: &Folder, scheme: &Scheme, stub: Stub) -> Result<Option<
     Ok(folder.read_as(&file_of_long(stub), check)?.map(Vec::from))
 }
 
+/// Nothing vouches for a file that has no bytes of its document, so that is damaged too.
+pub fn check_long(folder: &Folder, scheme: &Scheme, stub: Stub) -> Result<(), Flaw> {
+    read_long(folder, scheme, stub)?.map(drop).ok_or_else(|| Flaw::Damaged(file_of_long(stub)))
+}
+
 pub fn write_long(folder: &Folder, stub: Stub, stored: Option<Vec<u8>>) -> Result<()> {
     folder.write(&file_of_long(stub), &stored.map(Bytes::from))
 }

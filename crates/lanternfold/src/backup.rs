@@ -1,7 +1,8 @@
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lanternfold_backup::{Backup, Damaged, Flaw, Night};
 use lanternfold_node::require;
 use lanternfold_operations::restore::Opened;
@@ -63,7 +64,14 @@ impl BackupArgs {
         let why = format!("this is a {role}'s profile; a backup takes one with the role backup, or an admin's");
         ensure!(matches!(role, Role::Backup | Role::Admin), Failure(Code::NotAuthorised, why));
         let (client, mut backup) = (session.reader(true)?, Backup::open_or_begin(&self.dir, profile.library)?);
-        let night = online(backup.add(&client, &bar("Backing up", "{percent}%", 0)))??;
+        let night = match (online(backup.add(&client, &bar("Backing up", "{percent}%", 0)))?, self.keep) {
+            // Nothing else would ever make room.
+            (Err(error), Some(count)) if is_a_full_disk(&error) && !backup.numbers().is_empty() => {
+                let gone = online(backup.keep(count))?.context("the disk is full, and no night was added")?;
+                return Err(error.context(format!("the disk was full, so no night was added, and {gone} were let go")));
+            }
+            (night, _) => night?,
+        };
         let (fetched, added) = (client.steps().traffic().received_bytes(), backup.written_bytes());
         println!("Added {}. It fetched {fetched} bytes, and wrote {added}.", in_words(&night));
         if let Some(count) = self.keep {
@@ -90,9 +98,11 @@ impl BackupArgs {
         require!(backup.numbers().contains(&number), "it has no night {number}; --list shows those that it has");
         let night = backup.night(number)?;
         println!("Restoring {}.", in_words(&night));
+        eprintln!("{} gets every document in the clear. Remove it once you are done with it.", output.display());
         let restore = || {
-            let (then, now) = (opened.client(&night)?, opened.client(&opened.last)?);
-            let purged = (night.head.id != opened.last.head.id).then(|| online(Purged::between(&then, &now))?);
+            let then = opened.client(&night)?;
+            let later = opened.nights_after(&night).iter().map(|it| opened.client(it)).collect::<Result<Vec<_>>>()?;
+            let purged = (!later.is_empty()).then(|| online(Purged::between(&then, &later))?);
             Export::to(output).restoring(opened.restored.clone(), purged.transpose()?).copy(then)
         };
         restore().map_err(|error| match crate::exit::code(&error) {
@@ -113,6 +123,11 @@ pub fn has_the_role(session: &Session) -> bool {
 
 pub fn nothing_else() -> anyhow::Error {
     Failure(Code::NotAuthorised, "this profile has no key, and can only add to a backup".into()).into()
+}
+
+fn is_a_full_disk(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
 }
 
 fn list(backup: &Backup) -> Result<()> {

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use lanternfold_operations::doctor::{Finding, Severity, examine_library, examine_node};
+use lanternfold_operations::doctor::{Finding, Severity, examine_library, examine_node, was_never_backed_up};
 
 use crate::browse::print;
 use crate::exit::Outage;
@@ -34,6 +34,9 @@ impl Doctor {
             if findings.is_empty() {
                 let sound = "Nothing is wrong with reach, pace, clocks, disks, certificates, the sign-in provider, versions or congestion control.";
                 lines.push(sound.into());
+            }
+            if self.dir.is_none() && was_never_backed_up(&status) {
+                lines.push("The servers know of no backup. The tenant makes one with `lanternfold backup`.".into());
             }
             lines.push(format!("{} is at snapshot {}. {}", status.name, status.snapshot, slack(&status)));
         }

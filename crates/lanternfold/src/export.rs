@@ -100,7 +100,7 @@ impl Export {
             Err(error) => (None, failure.or(Some(error))),
         };
         let age_ms = catalog.archive().age_ms;
-        let marks = purged.map_or(catalog.archive(), |purged| &purged.archive).purge_marks();
+        let marks = catalog.archive().purge_marks().chain(purged.into_iter().flat_map(Purged::marks));
         let cover = Cover {
             library: client.members().library,
             snapshot: id.number,

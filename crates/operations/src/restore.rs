@@ -50,6 +50,14 @@ impl<'a> Opened<'a> {
         Ok(Self { backup, keys, restored: Restored::of(&last.roster, &Default::default()), last })
     }
 
+    /// The nights that tell what has been purged since this one: the last, and the last before each declared loss, which may have
+    /// undone purges.
+    pub fn nights_after(&self, night: &Night) -> Vec<Night> {
+        let later = Vec::from_iter((night.number + 1..=self.last.number).filter_map(|it| self.backup.night(it).ok()));
+        let ends = later.chunk_by(|one, next| one.roster.epochs == next.roster.epochs).filter_map(<[_]>::last);
+        ends.filter(|end| end.head.id != night.head.id).cloned().collect()
+    }
+
     /// An admin's client of that night's snapshot.
     pub fn client(&self, night: &Night) -> Result<Client> {
         let (library, roster, keys) = (self.last.library, self.last.signed.clone(), self.keys.clone());

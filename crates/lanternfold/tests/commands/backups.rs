@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use lanternfold_protocol::trust::Digest;
 use rand::prelude::*;
 
 use super::*;
+use crate::long::pdf;
 
 /// Small slots make long documents cheap.
 const SLOT: usize = 16 << 10;
@@ -199,6 +201,16 @@ fn the_check_names_any_file_that_is_damaged_or_missing_and_the_next_night_mends_
         user.write(&path, bytes);
     }
     check().succeeds();
+
+    // A checksum is no signature. These files are well made, and say that the library had no bytes.
+    let hollow = b"lanternfold backup 1\n\0";
+    for file in files(&user.path("vault/long")).into_keys() {
+        let path = format!("vault/long/{file}");
+        let bytes = fs::read(user.path(&path)).unwrap();
+        user.write(&path, [&hollow[..], &Digest::of_piece(hollow).0].concat());
+        check().fails(5, &[&format!("damaged\t{path}")]);
+        user.write(&path, bytes);
+    }
     user.run(&["backup", "--check", "0"]).fails(2, &["is not a backup"]);
 
     // Without the last night nothing tells what is purged.
@@ -217,6 +229,37 @@ fn the_check_names_any_file_that_is_damaged_or_missing_and_the_next_night_mends_
     for folder in ["documents", "history/versions"] {
         assert!(files(&user.path("out").join(folder)) == files(&user.path("plain").join(folder)));
     }
+}
+
+#[test]
+fn an_earlier_night_gives_back_no_copy_and_no_text_that_a_purge_would_have_found() {
+    let user = library(&["--documents", "0", "--collections", "A", "--restore-days", "0"]);
+    let scans = ["Sealed words", "Harmless words"].map(|line| pdf(line, 3 * SLOT));
+    let [memo, long] = [100, 3 * SLOT].map(random_bytes);
+    for (name, bytes) in [("sealed.pdf", &scans[0]), ("harmless.pdf", &scans[1]), ("memo", &memo), ("long", &long)] {
+        user.write(&format!("in/{name}"), bytes);
+    }
+    for line in [
+        "put in --everybody",
+        "put in/memo in/long --collection A",
+        "backup vault",
+        // No copy is left for the purges to find.
+        "rm memo --collection A",
+        "rm long --collection A",
+        "mv sealed.pdf moved.pdf --everybody",
+        "mv harmless.pdf harmless.pdf --everybody --to-collection A",
+    ] {
+        run(&user, if line.starts_with("backup") { "admin" } else { "writer-A" }, line).succeeds();
+    }
+    let purge = |name| Running(command(&user, "admin", &format!("purge {name} --everybody")).spawn().unwrap());
+    for mut purge in ["memo", "long", "moved.pdf.txt"].map(purge) {
+        assert!(purge.0.wait().unwrap().success());
+    }
+    run(&user, "admin", "backup vault").succeeds();
+    run(&user, "admin", "backup vault --restore-to out --night 1").succeeds();
+    let restored = files(&user.path("out"));
+    let left = restored.keys().filter(|file| !file.contains("index.jsonl") && !file.starts_with("history/"));
+    assert_eq!(Vec::from_iter(left), ["documents/harmless.pdf", "documents/sealed.pdf", "texts/harmless.pdf.txt"]);
 }
 
 #[test]

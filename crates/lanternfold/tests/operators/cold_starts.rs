@@ -3,7 +3,7 @@
 use crate::guide::Shell;
 use crate::mistakes::{small_library, whole_recipe};
 
-const SWAP_DISKS: &str = "for node in server-*; do stop $node; done
+pub const SWAP_DISKS: &str = "for node in server-*; do stop $node; done
     for node in server-*; do mv $node/data $node/was; mv $node/copy $node/data; mv $node/was $node/copy; done
     for node in server-*; do start $node; done";
 
@@ -15,7 +15,7 @@ pub fn until_they_say(nodes: &str, words: &str) -> String {
 }
 
 /// Each server has a copy of its disk from before a correction.
-fn with_old_copies() -> Shell {
+pub fn with_old_copies() -> Shell {
     let mut shell = small_library(&[]);
     shell.run("for node in server-*; do stop $node; cp -a $node/data $node/copy; start $node; lanternfold node wait $node; done");
     shell.run("echo Corrected. >iqbal.txt; lanternfold --profile clerk.toml --state writer put iqbal.txt");

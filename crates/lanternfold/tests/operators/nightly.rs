@@ -4,7 +4,8 @@ use lanternfold_client::Profile;
 use lanternfold_protocol::keyring::CollectionId;
 use lanternfold_protocol::trust::Role;
 
-use crate::mistakes::small_library;
+use crate::cold_starts::{SWAP_DISKS, until_they_say, with_old_copies};
+use crate::mistakes::{small_library, whole_recipe};
 
 const GUIDE: &str = include_str!("../../../../docs/backups.md");
 
@@ -12,6 +13,7 @@ const GUIDE: &str = include_str!("../../../../docs/backups.md");
 fn the_guide_backs_up_without_a_key_and_restores_members_revocations_and_settings() {
     let blocks = Vec::from_iter(GUIDE.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0));
     let mut shell = small_library(&[]);
+    shell.prints("lanternfold --profile ada.toml doctor", "know of no backup");
     shell.prints(blocks[0], "Verified 2 nights");
     shell.run(
         "lanternfold tenant collection create Housing; lanternfold tenant collection add Housing clerk --write
@@ -36,7 +38,7 @@ fn the_guide_backs_up_without_a_key_and_restores_members_revocations_and_setting
     shell.refuses("backup vault --restore-to out --recovery tenant-recovery/1.toml", 2, "it takes 2");
 
     // Servers remember the last night across a restart.
-    assert!(!shell.run("lanternfold --profile ada.toml doctor").contains("last backup"));
+    assert!(!shell.run("lanternfold --profile ada.toml doctor").contains("backup"));
     shell.run(
         "for node in server-{0..4}; do
           stop $node; echo $(($(cat $node/backed-up-at) - 3 * 86400)) >$node/backed-up-at; start $node; lanternfold node wait $node
@@ -58,4 +60,22 @@ fn the_guide_backs_up_without_a_key_and_restores_members_revocations_and_setting
     shell.refuses("--profile ../ada.toml backup ../vault", 6, "role backup");
     shell.run("lanternfold profile accept ../nightly.toml grants/nightly-*");
     shell.refuses("--profile ../nightly.toml backup ../vault", 2, "another library's backup");
+}
+
+#[test]
+fn a_purge_that_only_the_backup_remembers_holds_after_a_declared_loss() {
+    let mut shell = with_old_copies();
+    shell.run(
+        "echo Sealed. >sealed; echo Kept. >kept; lanternfold --profile clerk.toml --state writer put sealed kept
+        for command in 'backup vault' 'purge sealed' 'backup vault'; do
+          lanternfold --profile registrar.toml --state lost-device $command
+        done",
+    );
+    shell.run(&format!("{SWAP_DISKS}; {}", until_they_say("server-*", "which its disk lacks")));
+    shell.run(&whole_recipe("If the library goes back to a backup"));
+    shell.run(
+        "lanternfold --profile registrar.toml --state new-device backup vault
+        lanternfold backup vault --restore-to out --night 1 --recovery tenant-recovery/{1,2}.toml",
+    );
+    assert_eq!(Vec::from_iter(shell.run("ls out/documents").lines()), ["2026", "iqbal.txt", "kept"]);
 }

@@ -10,10 +10,18 @@ use crate::doctor::{Finding, Subject, roughly};
 const MOST_DAYS: u64 = 2;
 
 pub fn finding(status: &LibraryStatus) -> Option<Finding> {
-    let servers = status.nodes.iter().filter(|node| node.role == Role::Server);
-    let age = age(&Vec::from_iter(servers.map(|server| server.vitals))).filter(|&age| age > MOST_DAYS * 86_400)?;
+    let age = age(&of_servers(status)).filter(|&age| age > MOST_DAYS * 86_400)?;
     let advice = "Find out why the nightly `lanternfold backup` no longer succeeds. Its credential may have expired.";
     Some(Finding::warning(Subject::Backup, format!("The last backup is {} old.", roughly(age)), advice))
+}
+
+/// It is no finding, since every library begins so, and a tenant may rely on exports.
+pub fn was_never_backed_up(status: &LibraryStatus) -> bool {
+    status.serves_retrievals && age(&of_servers(status)).is_none()
+}
+
+fn of_servers(status: &LibraryStatus) -> Vec<Option<Vitals>> {
+    status.nodes.iter().filter(|node| node.role == Role::Server).map(|server| server.vitals).collect()
 }
 
 /// By the middle one of the servers that have heard of any, each by its own clock. New ones have not, and a few may lie.

@@ -18,6 +18,7 @@ use lanternfold_protocol::trust::{PublicKey, Role};
 use lanternfold_protocol::vitals::common_time;
 use serde::Serialize;
 
+pub use self::backups::was_never_backed_up;
 pub use self::examine::{examine_library, examine_node};
 
 /// All that a diagnosis goes by.
