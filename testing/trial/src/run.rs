@@ -82,6 +82,8 @@ async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch:
     };
     let generated = profile.generated.as_deref().map(str::parse::<Generated>).transpose()?;
     let (clients, first_snapshot) = open_clients(run, &profile, &node_list.with_file_name(""), scratch).await?;
+    // A library that was made from an export has a recipe of no documents, like one that began empty.
+    let is_beginning_known = generated.is_some_and(|recipe| recipe.documents > 0) || is_empty(&clients.writer).await?;
     // Small enough for any JSON reader to keep exact.
     let (seed, part) = (run.seed.unwrap_or_else(|| rand::random::<u64>() >> 16), run.part.unwrap_or(Part::WHOLE));
     let is_ours = |client| run.part_clients.as_ref().map_or(part.has(client), |ours| ours.contains(&client));
@@ -133,15 +135,12 @@ async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch:
     }
 
     let (layout, setup) = describe(&clients.writer, generated, run.direct);
-    // A library that was made from an export has a recipe of no documents, like one that began empty.
-    let is_new = run.profile.is_none() && run.setup.dir.is_none();
-    let generated = generated.filter(|recipe| recipe.documents > 0 || is_new);
     let header = Header {
         library: profile.library.to_string(),
         layout,
         start: clock.unix_zero,
         seed,
-        generated_snapshot: if generated.is_some() { GENESIS } else { 0 },
+        generated_snapshot: if is_beginning_known { GENESIS } else { 0 },
         first_snapshot,
         own_library: run.profile.is_none(),
         parts: part.count,
@@ -150,6 +149,15 @@ async fn record(run: &Run, mut trace: Trace, network: Option<&Network>, scratch:
     };
     let (generated, long) = generated.map(|recipe| first_contents(recipe, &scheme, &operations)).unwrap_or_default();
     Ok(History { header, generated, long, operations, faults, costs })
+}
+
+async fn is_empty(client: &Client) -> Result<bool> {
+    for page in client.spool_listing().await?.pages(&client.keyring(), client.scope()) {
+        if page?.iter().next().is_some() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 fn leave_out_long_writes(requests: &mut Vec<Request>, recipe: Generated, scheme: &Scheme) {

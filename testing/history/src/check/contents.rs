@@ -97,7 +97,8 @@ impl<'a> Replay<'a> {
     fn judge_long(&mut self, read: &Operation, snapshot: u64) -> Result<(), &'static str> {
         self.pass_writes(snapshot);
         let (is_plain, at_first) = (read.action != Action::GetLong, self.case.generated_long(&read.name));
-        if !is_plain && at_first != Some(Long::TooLong) && !self.may_be_a_strangers(None) {
+        let may_be_an_exports = !self.case.is_beginning_known && self.untouched;
+        if !is_plain && at_first != Some(Long::TooLong) && !may_be_an_exports {
             return Err("though a long retrieval has room for any");
         }
         let long = self.writes.iter().filter(|write| is_plain && matches!(write.action, Action::PutLong(_)));

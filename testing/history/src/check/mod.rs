@@ -16,7 +16,7 @@ use std::fmt;
 use serde::Serialize;
 
 pub use self::undoing::check_log;
-use crate::{Action, Digest, History, Long, Micros, Operation, SECOND};
+use crate::{Action, Digest, Header, History, Long, Micros, Operation, SECOND};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -97,6 +97,7 @@ struct Case<'a> {
     start: Micros,
     clock_error: Micros,
     within_capacity: bool,
+    is_beginning_known: bool,
     strangers: Strangers,
     names: BTreeMap<&'a str, Vec<&'a Operation>>,
 }
@@ -117,12 +118,14 @@ impl<'a> Case<'a> {
             names.entry(operation.name.as_str()).or_default().push(operation);
         }
         let clock_error = if histories.len() > 1 { given.clock_error } else { 0 };
+        let earliest = &histories.iter().min_by_key(|history| history.header.first_snapshot)?.header;
         let strangers = match given.complete {
-            true if histories.iter().any(|history| history.header.generated_snapshot == 0) => Strangers::Earlier,
+            true if earliest.generated_snapshot == 0 => Strangers::Earlier,
             true => Strangers::Never,
-            false => Strangers::in_library_of(histories),
+            false => Strangers::in_library_of(histories, earliest),
         };
-        Some(Self { histories, start, clock_error, within_capacity: given.within_capacity, strangers, names })
+        let (within_capacity, is_beginning_known) = (given.within_capacity, earliest.generated_snapshot > 0);
+        Some(Self { histories, start, clock_error, within_capacity, is_beginning_known, strangers, names })
     }
 
     fn operations(&self) -> impl Iterator<Item = &'a Operation> + use<'a> {
@@ -160,10 +163,10 @@ impl<'a> Case<'a> {
 
 impl Strangers {
     /// Strangers show as missing parts, or as more snapshots than the recorded writes can have made.
-    fn in_library_of(histories: &[History]) -> Self {
+    fn in_library_of(histories: &[History], earliest: &Header) -> Self {
         let headers = || histories.iter().map(|history| &history.header);
         let operations = || histories.iter().flat_map(|history| &history.operations);
-        let first = headers().map(|header| header.first_snapshot).min().unwrap_or(0);
+        let first = earliest.first_snapshot;
         let last = operations().filter_map(Operation::snapshot).fold(first, u64::max);
         let committed: BTreeSet<u64> =
             operations().filter(|op| op.is_acknowledged()).filter_map(Operation::snapshot).collect();
@@ -173,7 +176,7 @@ impl Strangers {
         let alone = matches!(histories, [only] if only.header.own_library);
         if !alone && (part_missing || last - first > explained as u64) {
             Self::Meanwhile
-        } else if headers().any(|header| header.generated_snapshot < first) {
+        } else if earliest.generated_snapshot < first {
             Self::Earlier
         } else {
             Self::Never

@@ -89,6 +89,24 @@ fn a_library_whose_beginning_is_unknown_may_hold_anything_until_it_is_read_or_wr
 }
 
 #[test]
+fn only_an_unknown_beginning_excuses_a_document_that_is_too_long_and_the_earliest_history_tells() {
+    let with = |complete, beginnings: [u64; 2], read: Operation| {
+        let mut histories = [history([read]), history([])];
+        for ((history, beginning), first) in histories.iter_mut().zip(beginnings).zip([2, 3]) {
+            history.generated.clear();
+            (history.header.generated_snapshot, history.header.first_snapshot) = (beginning, first);
+        }
+        broken_given(&histories, Given { complete, ..Given::default() })
+    };
+    let too_long = || Operation { action: Action::GetLong, ..told_long(1..5, 9) };
+    for complete in [false, true] {
+        assert_eq!(with(complete, [0, 1], too_long()), []);
+        assert_eq!(with(complete, [1, 0], too_long()), [ExactBytes]);
+    }
+    assert_eq!(with(true, [1, 0], get(1..5, 2, "nobody's")), [ExactBytes]);
+}
+
+#[test]
 fn a_search_must_bring_the_blocks_of_the_index_and_counts_as_a_read() {
     let with = |outcome| broken_by([put(0..10, "new", acknowledged(2)), operation(11..15, Action::Search, outcome)]);
     assert_eq!(with(Outcome::Searched { wrong_blocks: 0 }), []);

@@ -22,7 +22,7 @@ fn long_reads_and_searches_of_a_generated_library_bring_its_bytes_while_it_is_wr
 }
 
 #[test]
-fn what_an_export_brought_is_no_violation() {
+fn what_an_export_brought_is_no_violation_and_an_empty_library_has_no_such_excuse() {
     cluster::shell(
         r#"up() { lanternfold up --servers 10 --slot-bytes 8192 --no-indexer --port $PORT "$@" >out 2>&1 & UP=$!
             until grep -qs '^ready' out; do kill -0 $UP; sleep 0.1; done; }
@@ -32,6 +32,8 @@ fn what_an_export_brought_is_no_violation() {
             {"at":0,"client":2,"op":"delete","name":"doc-000004"}' >trace
         lanternfold-trial run --profile second/writer.toml --trace trace --readers 1 --history history >report
         grep -q '"completed":2,.*"unexplained_reads":1' report; lanternfold-trial check --complete history
-        kill $UP; wait $UP"#,
+        kill $UP; wait $UP; rm out
+        up --dir empty; lanternfold-trial run --profile empty/writer.toml --trace trace --readers 1 --history history
+        head -1 history | grep -q '"generated_snapshot":1,'; kill $UP; wait $UP"#,
     );
 }
