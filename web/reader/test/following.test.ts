@@ -54,27 +54,27 @@ test("an open reader's aim leaves before its pin is answered, and its queries ha
   );
 });
 
-async function assertSendsTheSame(withheld: number[]) {
+/** One reader's visits. After a stall all are made again, since what one leaves behind must not show in the next. */
+async function visitEach(withheld: number[]) {
   const always = { Pin: withholding(withheld) };
   const { reader, relay } = await openReader(always, { isPatient: true });
-  const sent = new Set<string>();
+  const [first, sent, errors] = [relay.seen.length, new Set<string>(), [] as string[][]];
   const visits = [["full"], ["missing"], ["full", { Retrieve: spoiling(0) }], ["full"]] as const;
   for (const [name, conduct] of visits) {
+    const from = relay.seen.length;
     relay.conduct = { ...always, ...conduct };
-    const { seen, error } = await withoutAStall(async () => {
-      const from = relay.seen.length;
-      const error = await reader.get(name).then(
-        () => undefined,
-        ({ kind }) => String(kind),
-      );
-      await untilReady(relay);
-      return { seen: relay.seen.slice(from), error };
-    });
-    assert.equal(error, conduct && "verification");
+    await reader.get(name).catch(({ kind }) => errors.push([conduct ? "spoiled" : "honest", kind]));
+    await untilReady(relay);
     // A certificate follows from a commit, such as a librarian's tidying, as news does. Those are checked below.
-    const calls = seen.filter(({ kind }) => !["GetNews", "Certify"].includes(kind));
+    const calls = relay.seen.slice(from).filter(({ kind }) => !["GetNews", "Certify"].includes(kind));
     sent.add(String(calls.map(({ kind, body }) => `${kind} ${body.length}`).sort()));
   }
+  return { seen: relay.seen.slice(first), relay, sent, errors };
+}
+
+async function assertSendsTheSame(withheld: number[]) {
+  const { relay, sent, errors } = await withoutAStall(() => visitEach(withheld));
+  assert.deepEqual(errors, [["spoiled", "verification"]]);
   const certified = of(relay, "Certify").map(({ request }) => hex(request.subarray(1, 33)));
   const queried = of(relay, "Retrieve").map(({ request }) => hex(request.subarray(1, 33)));
   // The first may be that of the reader's refresh.
