@@ -70,6 +70,8 @@ impl HpkeSecret {
 }
 
 /// AES-128-CTR, for a key that serves this once. The counter starts at 2, as GCM's does.
+// Tests make a lying server by patching this function in a copy of the program.
+#[inline(never)]
 pub fn add_keystream(key: &[u8], bytes: &mut [u8]) {
     if has_wide_aes() { add_keystream_of_gcm(key, bytes) } else { add_keystream_of_ctr(key, bytes) }
 }
