@@ -41,6 +41,9 @@ A relay sees which blobs she takes. Writes are not private, but a reader's dry r
 
 A sync's ledger forgets the serials that its listing lacks, so each prefix of a large library has its own.
 
+A review made within the project played the same random stories to a small and a large library, with colleagues, purges, turns of the keys and a ledger in the format of `ff512f66`. Every write and the final contents agreed.
+Four dry runs did not: they took a file that a sync of an inner or an outer folder had stored for replaced, or for a conflict. A ledger now borrows from those of such folders.
+
 ## An admin's commands
 
 A purge passes over the scratch file three times: for the document's names, for its lengths, and for the index's blocks. That is why its processor time rose. `restore` passes over the log twice, the first time to learn which names moves have joined.

@@ -4,7 +4,7 @@
 //! bytes each serial stands for. It only saves time: a file that it lacks is sent, and the librarian leaves alone what
 //! is already there. No librarian can tell that of a file that goes in chunks, so the device compares those itself.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -91,10 +91,11 @@ impl Ledger {
     /// A ledger forgets what its listings lack. So if they have `only` one prefix, that has its own, which begins as the common one.
     pub fn open(session: &Session, client: &Client, listing: &Listing, only: Option<&str>) -> Result<Self> {
         let common = path_of("stored", session, client)?;
-        let own = only.map(|prefix| path_of(&format!("stored-{}", key_of(prefix)), session, client)).transpose()?;
-        let (journal, notes) = Journal::open(own.unwrap_or_else(|| common.clone()))?;
+        let name = common.file_name().unwrap_or_default().to_string_lossy();
+        let of_prefix = |prefix: &str| common.with_file_name(name.replacen('-', &format!("-{}-", key_of(prefix)), 1));
+        let (journal, notes) = Journal::open(only.map_or_else(|| common.clone(), of_prefix))?;
         let is_new = notes.is_none();
-        let notes = if is_new && only.is_some() { Journal::open(common)?.1 } else { notes };
+        let notes = if is_new && only.is_some() { Journal::open(common.clone())?.1 } else { notes };
         let endorsed = client.members().roster.endorsement.map_or(0, |it| it.since);
         let mut ledger =
             Self { journal, by_serial: HashMap::new(), receipts: HashMap::new(), endorsed, has_news: false };
@@ -115,7 +116,30 @@ impl Ledger {
             ledger.write(listing)?;
         }
         ledger.place_receipts(listing);
+        if let Some(prefix) = only {
+            ledger.borrow(listing, |folder| (folder != prefix).then(|| of_prefix(folder)))?;
+        }
         Ok(ledger)
+    }
+
+    /// A sync of an inner or an outer folder may have stored the documents that it does not know.
+    fn borrow(&mut self, listing: &Listing, of_folder: impl Fn(&str) -> Option<PathBuf>) -> Result<()> {
+        let (mut unknown, mut folders) = (HashSet::new(), HashSet::new());
+        for listed in listing.iter().filter(|it| !it.is_text && !self.knows(it)) {
+            unknown.insert(listed.serial);
+            folders.extend(listed.name.match_indices('/').map(|(at, _)| &listed.name[..=at]));
+        }
+        for path in folders.into_iter().filter_map(of_folder) {
+            for note in Journal::open(path)?.1.into_iter().flatten() {
+                if let Note::Known(serial, known) = note
+                    && unknown.remove(&serial)
+                {
+                    self.by_serial.insert(serial, known);
+                    self.has_news = true;
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn knows(&self, listed: &Listed) -> bool {

@@ -376,6 +376,16 @@ fn in_a_large_library_each_prefix_is_kept_in_step_without_the_list_of_names() {
     let names = user.run(&["ls"]).lines();
     assert_eq!(names[29..], ["three/a", "two/a", "two/c", "two/d", "two/moved"]);
 
+    // What a sync of an inner or an outer folder has stored is no news, and no conflict.
+    let [outer, inner] =
+        [["all", "four"], ["all/inner", "four/inner"]].map(|[folder, prefix]| ["sync", folder, "--prefix", prefix]);
+    for (content, storing, other) in [("First.", outer, inner), ("Again.", inner, outer), ("Third.", outer, inner)] {
+        user.write("all/inner/a", content);
+        user.run(&storing).succeeds();
+        assert!(user.run(&[&other[..], &["--dry-run"]].concat()).lines().is_empty());
+        user.run(&other).succeeds();
+    }
+
     let state = user.path(".local/share/lanternfold/state");
     let folders = std::iter::once(state.clone()).chain(fs::read_dir(state).unwrap().map(|it| it.unwrap().path()));
     let parts = Vec::from_iter(folders.flat_map(|it| ["index", "listing"].map(|part| (part, it.join(part)))));
