@@ -77,6 +77,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [shard-format](decisions/shard-format.md) | Why does a server keep a file for each piece, and copy them all into huge pages? |
 | [healing](decisions/healing.md) † | How does a server that is late, empty or damaged catch up, and why does its disk not fill? |
 | [one-schedule](decisions/one-schedule.md) | How do long reads, rebuilds and commits share a server with plain reads, and long reads a pass? |
+| [long-documents-on-workers](decisions/long-documents-on-workers.md) | Where does a class of 15 GB lie, if 25 reads a second are to pass over it? |
 | [long-reads-at-scale](decisions/long-reads-at-scale.md) | How does a long read end when its class takes a server seconds or minutes to read? |
 | [peers-rebuild](decisions/peers-rebuild.md) | Why do its peers rebuild a wiped server's pieces? |
 | [rebuilding-once](decisions/rebuilding-once.md) | How do several wiped servers share each stripe's fetching, without talking to each other? |
@@ -175,6 +176,7 @@ These are the entries of [`measurements/`](measurements). Their raw data is in [
 
 | Entry | What was run |
 | --- | --- |
+| [ten-million](measurements/ten-million.md) | What does the whole of ten million documents carry, and what is full first? |
 | [where-the-time-goes](measurements/where-the-time-goes.md) | The peak beside its limit: which phases and which machines hold a read up? |
 | [peak-on-three-libraries](measurements/peak-on-three-libraries.md) | At `4d0bcc67`: is the wait with 6 down only a matter of capacity? |
 | [the-peak-with-six-down](measurements/the-peak-with-six-down.md) | Which servers should a relay ask with 6 down? |
