@@ -21,6 +21,8 @@ struct Story {
     /// The versions of those that were deleted.
     deleted: Vec<Vec<u8>>,
     purged: BTreeSet<Vec<u8>>,
+    /// The names that were purged, which no folder's file replaces.
+    barred: BTreeSet<String>,
     names: usize,
     /// Both of those, as each night has them.
     nights: BTreeMap<u64, (Documents, Vec<Vec<u8>>)>,
@@ -65,6 +67,9 @@ impl Story {
             let mut bytes = vec![0; *[40, 300, 700, 2000, 5000, 3 * SLOT].choose(&mut self.dice).unwrap()];
             self.dice.fill_bytes(&mut bytes);
             self.user.write(&format!("upload/{name}"), &bytes);
+            if self.barred.contains(&name) {
+                run(&self.user, "writer", &format!("put upload/{name} --name {name}")).succeeds();
+            }
             self.documents.entry(name).or_default().push(bytes);
         }
         run(&self.user, "writer", "put upload").succeeds();
@@ -88,6 +93,7 @@ impl Story {
             let bytes = self.dice.random::<[u8; 32]>().to_vec();
             self.user.write(&old, &bytes);
             run(&self.user, "writer", &format!("put {old}")).succeeds();
+            self.barred.insert(old.clone());
             self.documents.insert(old, vec![bytes]);
         } else {
             self.documents.insert(new, versions);
@@ -151,9 +157,9 @@ impl Story {
 #[test]
 fn every_night_comes_back_as_its_model_does_through_kills_old_copies_and_purges() {
     let seed = std::env::var("LANTERNFOLD_SEED").map_or(74, |seed| seed.parse().unwrap());
-    let (documents, deleted, purged, nights, restarted) = Default::default();
+    let (documents, deleted, purged, barred, nights, restarted) = Default::default();
     let dice = StdRng::seed_from_u64(seed);
-    let mut story = Story { user: library(&[]), dice, documents, deleted, purged, names: 0, nights, restarted };
+    let mut story = Story { user: library(&[]), dice, documents, deleted, purged, barred, names: 0, nights, restarted };
     let names = (0..60).map(|_| story.new_name()).collect();
     story.put(names);
     for day in 0..6 {
