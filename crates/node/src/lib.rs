@@ -72,11 +72,10 @@ pub fn run(settings: &NodeSettings) -> Result<()> {
         role != Role::Server || settings.web.is_none(),
         "pages do not call servers; remove [web] from the settings"
     );
-    let threads = settings.message_threads.unwrap_or(if role == Role::Server {
-        message_threads_of_server(cores())
-    } else {
-        cores()
-    });
+    // With workers, messages are most of a server's work (journal/decisions/long-documents-on-workers.md).
+    let scans_documents = role == Role::Server && WorkerList::load(&settings.worker_list())?.workers.is_empty();
+    let threads =
+        settings.message_threads.unwrap_or(if scans_documents { message_threads_of_server(cores()) } else { cores() });
     run_process(threads, settings.congestion_control.as_deref(), async {
         let stop = stop_signal()?;
         if settings.trace {

@@ -28,6 +28,21 @@ impl FingerprintTable {
     pub fn set(&mut self, stripe: usize, lanes: &[Fingerprint]) {
         self.0.iter_mut().zip(lanes).for_each(|(lane, fingerprint)| lane[stripe] = fingerprint.0);
     }
+
+    /// The fingerprint of each lane's total over some runs. Each is a first stripe, and its lanes' coefficients end to end.
+    pub fn weigh<'a>(&self, runs: impl Iterator<Item = (usize, &'a [u8])>) -> Box<[Fingerprint]> {
+        let mut totals = vec![WeightedSum::default(); self.0.len()];
+        for (first, weights) in runs {
+            let lanes = weights.chunks((weights.len() / self.0.len()).max(1)).zip(&self.0);
+            for (total, (weights, lane)) in totals.iter_mut().zip(lanes) {
+                weights
+                    .iter()
+                    .zip(lane.iter().skip(first))
+                    .for_each(|(&weight, &it)| total.add(weight, Fingerprint(it)));
+            }
+        }
+        totals.into_iter().map(WeightedSum::total).collect()
+    }
 }
 
 impl Scheme {

@@ -57,7 +57,7 @@ impl Shard for Server {
     async fn wide_pieces(&self) -> Vec<WidePiece> {
         let (rows, missing) = {
             let inventory = self.inventory.lock();
-            (inventory.leases.short_rows(), inventory.volumes.all_missing())
+            (inventory.leases.short_rows(), Vec::from_iter(inventory.volumes.all_missing()))
         };
         let scheme = self.scheme;
         let pieces = move || {

@@ -19,12 +19,11 @@ use lanternfold_scheme::{Query, Scheme, Widths};
 
 pub use self::coverings::Coverings;
 pub use self::leases::Leases;
-use self::leases::Needed;
 pub(crate) use self::passes::Passes;
 use self::passes::{Asked, Rows, Terms};
 use crate::Server;
 use crate::kept::Lanes;
-use crate::scan::{Chores, FarLanes, Term, Traffic, add};
+use crate::scan::{Chores, FarLanes, Needed, Traffic, add};
 use crate::store::{File, parse_piece};
 use crate::work::in_background;
 
@@ -118,24 +117,20 @@ impl Server {
         let queries = range.finish(&scheme, self.share, prepared, aim);
         let coefficients = queries.and_then(|queries| range.expand(&scheme, &queries));
         let coefficients = coefficients.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let term = |stripe: &Needed| {
-            let mut by_lane = [0; Widths::MOST];
-            by_lane.iter_mut().zip(&coefficients[stripe.kind]).for_each(|(own, lane)| *own = lane[stripe.row]);
-            Term { root: stripe.root, by_lane }
-        };
-        let mut rest = Vec::from_iter(needed.iter().map(term));
-        drop(coefficients);
 
         let workers = self.scanner.clone().elsewhere().filter(|_| range.is_short());
-        let far = workers.and_then(|workers| workers.begin_range(scheme, &mut rest));
+        let (far, rest) = workers.and_then(|workers| workers.begin_range(scheme, &needed, &coefficients)).unzip();
+        let rest = rest.unwrap_or(needed);
         if let Some(far) = far.as_ref().filter(|_| rest.is_empty()) {
             self.work.short_ranges.pay(Traffic::of(3, scheme.answer_bytes())).await;
             return Ok(Lanes::Far(far.clone()));
         }
         let mut terms = Terms::new();
-        for Term { root, by_lane } in rest {
-            add(terms.entry(root).or_insert_with(|| vec![0; scheme.lanes]), &by_lane);
+        for &Needed { kind, row, root } in &*rest {
+            let by_lane = terms.entry(root).or_insert_with(|| vec![0; scheme.lanes]);
+            by_lane.iter_mut().zip(&coefficients[kind]).for_each(|(sum, lane)| *sum ^= lane[row]);
         }
+        drop(coefficients);
         let buffer = self.kept.lock().spare_buffer();
         let here = self.passes.totals((self, &self.work), asked, terms, buffer).await?;
         Ok(match far {

@@ -110,7 +110,8 @@ pub enum Coefficients {
         /// The finished query.
         factors: Bytes,
     },
-    /// For a shelf. Each is a [run](lanternfold_server::scan::RUN)'s number, and place by place the coefficient in each lane.
+    /// For a shelf. Each is a [run](lanternfold_server::scan::RUN)'s number, and its first places' coefficients,
+    /// the lanes end to end.
     Runs(Vec<(usize, Bytes)>),
 }
 

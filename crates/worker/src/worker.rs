@@ -171,8 +171,9 @@ impl Worker {
                 scan.answer_into(view, coefficients.map_err(|_| Refusal::Malformed)?, buffer).await
             }
             (Kind::Shelf(scan), Coefficients::Runs(runs)) if runs.is_sorted_by(|one, next| one.0 < next.0) => {
-                let lane = |run: &Bytes, lane| run.iter().skip(lane).step_by(scheme.lanes).copied().collect();
-                let by_lane = |(number, run)| (number, (0..scheme.lanes).map(|nth| lane(&run, nth)).collect());
+                let by_lane = |(number, run): (usize, Bytes)| {
+                    (number, run.chunks((run.len() / scheme.lanes).max(1)).map(<[u8]>::to_vec).collect())
+                };
                 scan.answer_into(&view, runs.into_iter().map(by_lane).collect(), buffer).await
             }
             _ => return Err(Refusal::Malformed),

@@ -14,16 +14,25 @@ pub trait Elsewhere<P>: Send + Sync {
     /// Takes a finished query over so many stripes of `view`. The work begins when sums are asked for.
     fn begin(self: Arc<Self>, view: Arc<View<P>>, scheme: Scheme, query: Query, stripes: usize) -> Arc<dyn FarLanes>;
 
-    /// The same for one range of a long read. It takes those of the `terms` whose pieces it holds, if any, and leaves the rest.
-    fn begin_range(self: Arc<Self>, scheme: Scheme, terms: &mut Vec<Term>) -> Option<Arc<dyn FarLanes>>;
+    /// The same for one range of a long read, if it holds any of the `needed` pieces. Also returns those that it does not.
+    /// There are `coefficients` for each kind of row, each lane and each row.
+    fn begin_range(
+        self: Arc<Self>,
+        scheme: Scheme,
+        needed: &Arc<[Needed]>,
+        coefficients: &[Vec<Vec<u8>>; 2],
+    ) -> Option<(Arc<dyn FarLanes>, Arc<[Needed]>)>;
 }
 
-/// A piece of a wide row, as one query has it.
-pub struct Term {
-    /// Which piece.
+/// One stripe that a range takes in.
+#[derive(Clone, Copy)]
+pub struct Needed {
+    /// See [`Range::rows`](lanternfold_protocol::ranges::Range::rows).
+    pub kind: usize,
+    /// Among the rows of that kind.
+    pub row: usize,
+    /// Its piece.
     pub root: Digest,
-    /// Its coefficient in each lane, and then zeros.
-    pub by_lane: [u8; Widths::MOST],
 }
 
 /// A piece of a wide row that is worth holding in memory.

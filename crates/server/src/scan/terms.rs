@@ -45,12 +45,10 @@ impl<P: Scannable> Terms<P> {
 
     /// Takes a coefficient for each stripe. Those that are missing are zeros.
     pub fn factors(&self, mut by_stripe: Vec<u8>) -> Factors {
-        // The last is a zero for the empty slots.
-        let last = by_stripe.len();
-        by_stripe.push(0);
-        let of_loose = self.loose.iter().map(|loose| by_stripe[loose.key.0.min(last)]).collect();
-        self.foreign.iter().for_each(|&stripe| by_stripe[stripe.min(last)] = 0);
-        let by_slot = self.table.stripes.iter().map(|&stripe| by_stripe[(stripe as usize).min(last)]).collect();
+        let of = |by_stripe: &[u8], stripe: usize| by_stripe.get(stripe).copied().unwrap_or(0);
+        let of_loose = self.loose.iter().map(|loose| of(&by_stripe, loose.key.0)).collect();
+        self.foreign.iter().for_each(|&stripe| by_stripe.get_mut(stripe).into_iter().for_each(|factor| *factor = 0));
+        let by_slot = self.table.stripes.iter().map(|&stripe| of(&by_stripe, stripe as usize)).collect();
         Factors { by_slot, of_loose }
     }
 }

@@ -9,8 +9,8 @@ use lanternfold_protocol::catalog::SnapshotId;
 use lanternfold_protocol::ranges::Range;
 use lanternfold_scheme::Scheme;
 
-use super::leases::Needed;
 use crate::inventory::Inventory;
+use crate::scan::Needed;
 
 /// Those of the classes of 4 and 16 slots, and as many for larger ones.
 const MOST: usize = 40;

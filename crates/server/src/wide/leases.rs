@@ -17,6 +17,7 @@ use lanternfold_scheme::Scheme;
 use tokio::time::Instant;
 
 use crate::inventory::Inventory;
+use crate::scan::Needed;
 use crate::volumes::Volumes;
 
 /// Pieces of uploads that no commit has named: a gibibyte of disk, for 95 of the longest documents.
@@ -33,7 +34,9 @@ type Shelf = (BTreeMap<Digest, Writer>, Instant);
 #[derive(Default)]
 pub struct Leases {
     rows: BTreeMap<RowId, (Arc<WideRow>, usize)>,
-    /// Those of them that the newest snapshot lacks.
+    /// For the root of each piece that a query at the newest snapshot may cover, how many rows have it.
+    covered: BTreeMap<Digest, usize>,
+    /// The rows that the newest snapshot lacks.
     dropped: BTreeMap<RowId, Dropped>,
     /// The rows of earlier snapshots are not known.
     oldest: u64,
@@ -59,22 +62,14 @@ impl Dropped {
     }
 }
 
-/// One stripe that a range takes in.
-pub struct Needed {
-    /// See [`Range::rows`].
-    pub kind: usize,
-    /// Among the rows of that kind.
-    pub row: usize,
-    pub root: Digest,
-}
-
 impl Leases {
     /// Starts again from a checkpoint.
     pub fn reset(&mut self, wide: &WideRows, volumes: &mut Volumes) {
         self.rows.values().flat_map(|(row, _)| &row.roots).for_each(|&root| volumes.release(root));
         wide.iter().flat_map(|(_, row)| &row.roots).for_each(|&root| volumes.need(root));
         self.rows = wide.iter().map(|(id, row)| (id, (row.clone(), row.slots()))).collect();
-        (self.dropped, self.oldest) = (BTreeMap::new(), wide.last_drop());
+        (self.dropped, self.oldest, self.covered) = (BTreeMap::new(), wide.last_drop(), BTreeMap::new());
+        wide.iter().flat_map(|(_, row)| covered_in(row)).for_each(|root| *self.covered.entry(root).or_default() += 1);
         let last_added = self.rows.keys().next_back().map_or(0, |id| id.added);
         self.changes = (self.changes.0 + 1, last_added.max(self.oldest));
     }
@@ -89,6 +84,10 @@ impl Leases {
         for id in &commit.wide.dropped {
             if let Some((row, _)) = self.rows.get(id).filter(|_| !self.dropped.contains_key(id)) {
                 row.roots.iter().for_each(|&root| volumes.release(root));
+                for root in covered_in(row) {
+                    let rows = self.covered.remove(&root).unwrap_or(0);
+                    self.covered.extend((rows > 1).then(|| (root, rows - 1)));
+                }
                 let is_leased = row.kept_by.is_none();
                 self.dropped
                     .insert(*id, Dropped { by: commit.number, at: Instant::now(), is_leased, deleted_at: None });
@@ -98,6 +97,7 @@ impl Leases {
         for (id, row) in commit.new_rows() {
             row.roots.iter().for_each(|&root| volumes.need(root));
             self.shelved.values_mut().for_each(|(roots, _)| roots.retain(|root, _| !row.roots.contains(root)));
+            covered_in(row).for_each(|root| *self.covered.entry(root).or_default() += 1);
             self.rows.insert(id, (row.clone(), row.slots()));
         }
         let deleted = BTreeSet::from_iter(commit.moves.iter().filter(|it| it.to.is_none()).map(|it| it.key));
@@ -206,6 +206,10 @@ impl Leases {
     }
 }
 
+fn covered_in(row: &WideRow) -> impl Iterator<Item = Digest> {
+    row.roots.iter().copied().filter(|_| row.kept_by.is_none())
+}
+
 /// Of an upload whose `last` piece came then. Pieces that a librarian has mended come under a tag of zeros, and may be any name's.
 fn is_in_doubt(purged: &BTreeMap<Option<NameTag>, Instant>, tag: NameTag, last: Instant) -> bool {
     let is_late = |&at: &Instant| last < at + CATCH_UP_WAIT;
@@ -216,12 +220,11 @@ fn is_in_doubt(purged: &BTreeMap<Option<NameTag>, Instant>, tag: NameTag, last: 
 }
 
 impl Inventory {
-    /// Whether a row that queries cover lacks a piece that is not merely on its way.
+    /// Whether a row that queries cover lacks a piece that is not merely on its way. Every relay and peer asks that every second.
     pub fn lacks_long_documents(&self) -> bool {
-        let Self { leases: Leases { rows, dropped, .. }, volumes, has_been_whole, .. } = self;
-        let covered = rows.iter().filter(|(id, (row, _))| row.kept_by.is_none() && !dropped.contains_key(id));
-        let is_lacking = |root| if *has_been_whole { volumes.is_late(root) } else { volumes.is_missing(root) };
-        volumes.missing() > 0 && covered.flat_map(|(_, (row, _))| &row.roots).any(is_lacking)
+        let Self { leases, volumes, has_been_whole, .. } = self;
+        let is_lacking = |root| leases.covered.contains_key(&root) && (!has_been_whole || volumes.is_late(&root));
+        !leases.covered.is_empty() && volumes.all_missing().any(is_lacking)
     }
 
     /// The stripes of a range at this snapshot, or why they are not here. `None` until the snapshot is.

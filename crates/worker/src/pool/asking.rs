@@ -12,13 +12,13 @@ use futures::stream::FuturesUnordered;
 use lanternfold_protocol::timing::{CONNECT_LIMIT, QUERY_LIFETIME, QUICK_CALL, RETRY_PAUSE};
 use lanternfold_protocol::trust::encoding::{decode_sharing, encode};
 use lanternfold_protocol::{Refusal, offload};
-use lanternfold_scheme::{Fingerprint, Part, Query, Scheme, WeightedSum, Widths};
-use lanternfold_server::scan::{Elsewhere, FarLanes, RUN, Term, View};
+use lanternfold_scheme::{Fingerprint, Part, Query, Scheme, Widths};
+use lanternfold_server::scan::{Elsewhere, FarLanes, Needed, RUN, View};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::editions::{Edition, Fingerprints, Sketch};
-use super::machine::{Holding, Machine, Sent, WEIGHT};
+use super::editions::{Edition, Fingerprints};
+use super::machine::{Holding, Machine, WEIGHT};
 use super::{Piece, Pool};
 use crate::messages::{Coefficients, Order, Sum, Summed};
 
@@ -77,17 +77,22 @@ impl<P: Piece> Elsewhere<P> for Pool<P> {
         self.open(number, (edition, view), scheme, Coefficients::Factors { stripes, factors })
     }
 
-    fn begin_range(self: Arc<Self>, scheme: Scheme, terms: &mut Vec<Term>) -> Option<Arc<dyn FarLanes>> {
+    fn begin_range(
+        self: Arc<Self>,
+        scheme: Scheme,
+        needed: &Arc<[Needed]>,
+        coefficients: &[Vec<Vec<u8>>; 2],
+    ) -> Option<(Arc<dyn FarLanes>, Arc<[Needed]>)> {
         if !self.state.lock().have_enough_shelves(Holding::is_loaded) {
             return None;
         }
-        let (edition, shelf) = {
+        let (edition, view, placed) = {
             let shelves = &mut *self.shelves.lock();
-            (shelves.editions.of(&shelves.newest.view), shelves.newest.clone())
+            (shelves.editions.of(&shelves.newest.view), shelves.newest.view.clone(), shelves.find(needed))
         };
-        let runs = Vec::from_iter(shelf.take(terms, self.lanes).into_iter().map(|(number, run)| (number, run.into())));
-        let (number, view) = (self.ranges.fetch_add(1, Relaxed), shelf.view.clone());
-        (!runs.is_empty()).then(|| self.open(number, (edition, view), scheme, Coefficients::Runs(runs)))
+        let runs = Some(placed.runs(coefficients)).filter(|runs| !runs.is_empty())?;
+        let number = self.ranges.fetch_add(1, Relaxed);
+        Some((self.open(number, (edition, view), scheme, Coefficients::Runs(runs)), placed.rest.clone()))
     }
 }
 
@@ -295,31 +300,17 @@ impl<P: Piece> Asking<P> {
     /// What each lane's total must come to, for the whole or for one holding's part. `None` if some fingerprints are lacking.
     fn expect(&self, holding: Option<&Holding>) -> Option<Fingerprints> {
         let (lanes, parts) = (self.pool.lanes, holding.map(|holding| holding.pieces.lock()));
-        let parts = parts.as_deref();
+        let table = match &parts {
+            Some(parts) => self.edition.tabulate(lanes, |sketch| Some(&parts.get(&sketch.root)?.1))?.into(),
+            None => self.edition.table(lanes)?,
+        };
         match &self.coefficients {
             Coefficients::Factors { stripes, factors } => {
-                let table = match parts {
-                    Some(_) => self.edition.tabulate(lanes, |sketch| fingerprints_of(sketch, parts))?.into(),
-                    None => self.edition.table(lanes)?,
-                };
                 self.scheme.scan_fingerprints(&factors.to_vec().into(), *stripes, &table).ok()
             }
-            Coefficients::Runs(runs) => {
-                let mut totals = vec![WeightedSum::default(); lanes];
-                for (place, weights) in runs.iter().flat_map(|(number, run)| (number * RUN..).zip(run.chunks(lanes))) {
-                    let Some(sketch) = self.edition.view.get(place) else { continue };
-                    let terms = weights.iter().zip(fingerprints_of(sketch, parts)?);
-                    totals.iter_mut().zip(terms).for_each(|(total, (&weight, &lane))| total.add(weight, lane));
-                }
-                Some(totals.into_iter().map(WeightedSum::total).collect())
-            }
+            Coefficients::Runs(runs) => Some(table.weigh(runs.iter().map(|(number, run)| (number * RUN, &run[..])))),
         }
     }
-}
-
-/// Of one of these `parts`, or else of the whole piece.
-fn fingerprints_of<'a>(sketch: &'a Sketch, parts: Option<&'a Sent>) -> Option<&'a Fingerprints> {
-    parts.map_or_else(|| sketch.fingerprints.get(), |parts| Some(&parts.get(&sketch.root)?.1))
 }
 
 /// As many replies of different parts as it takes, if there are.

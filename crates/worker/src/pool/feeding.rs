@@ -20,7 +20,7 @@ use crate::messages::{Changes, LEASE, NewView, Order, Update};
 
 /// For each holding. A commit's pieces wait for the update that is under way, so that must be short.
 const PIECES_IN_AN_UPDATE: usize = 32;
-const READ_AT_ONCE: usize = 4;
+const READ_AT_ONCE: usize = 8;
 /// A longer update has a connection of its own, so that queries do not wait behind it.
 const SHORT_UPDATE_BYTES: usize = 1 << 20;
 
@@ -55,12 +55,14 @@ impl<P: Piece> Pool<P> {
             let stirred = self.stirred.notified();
             machine.state.lock().holdings.retain(|holding| holding.strong_count() > 0);
             let (held, before) = (machine.state.lock().holdings.clone(), feeds.len());
-            let mut holdings = Vec::new();
+            let (mut holdings, mut next) = (Vec::new(), Vec::new());
             let lacks_documents = held.iter().filter_map(Weak::upgrade).any(|it| !it.is_shelf() && !it.is_loaded());
             for holding in held.iter().filter_map(Weak::upgrade) {
                 let most = if holding.is_shelf() && lacks_documents { 0 } else { PIECES_IN_AN_UPDATE };
                 let feed = feeds.entry(holding.id).or_insert_with(Feed::new);
                 holdings.push(self.changes(&holding, feed, most, shard).await);
+                let sketches = feed.backlog.iter().take(most).filter_map(Weak::upgrade);
+                next.extend(sketches.map(|sketch| (holding.is_shelf(), sketch.root)));
             }
             feeds.retain(|&id, _| holdings.iter().any(|changes| changes.holding == id));
             if self.dismiss(machine, before + feeds.len() > 0) {
@@ -73,15 +75,23 @@ impl<P: Piece> Pool<P> {
 
             let update = Bytes::from(encode(&Order::Update(Update { session, step, holdings })));
             let link = if update.len() > SHORT_UPDATE_BYTES { bulk } else { &*machine.link };
-            let began = Instant::now();
-            while let Err(why) = self.send(machine, link, update.clone()).await {
-                if self.dismiss(machine, false) {
-                    return Ok(());
-                } else if why == Refusal::Missing || began.elapsed() > LEASE {
-                    return Err(why);
-                } else if why != Refusal::Broken {
-                    sleep(RETRY_PAUSE).await;
+            let sending = async {
+                let began = Instant::now();
+                while let Err(why) = self.send(machine, link, update.clone()).await {
+                    if self.dismiss(machine, false) {
+                        return Some(Ok(()));
+                    } else if why == Refusal::Missing || began.elapsed() > LEASE {
+                        return Some(Err(why));
+                    } else if why != Refusal::Broken {
+                        sleep(RETRY_PAUSE).await;
+                    }
                 }
+                None
+            };
+            let next = Vec::from_iter(next.into_iter().map(|(is_shelf, root)| self.read(is_shelf, root, shard)));
+            let reading = futures::stream::iter(next).buffered(READ_AT_ONCE).count();
+            if let (Some(end), _) = tokio::join!(biased; sending, reading) {
+                return end;
             }
             // The next is sent even if it is empty, to learn how the worker is doing.
             (step, due) = (step + 1, Instant::now() + WATCH_PAUSE);
@@ -148,6 +158,12 @@ impl<P: Piece> Pool<P> {
         changes
     }
 
+    async fn read(&self, is_wide: bool, root: Digest, shard: &dyn Shard) -> Option<Bytes> {
+        let (recent, read) =
+            (self.recent.lock().entry(root), || if is_wide { shard.read_wide(root) } else { shard.read(root) });
+        recent.get_or_try_init(async || read().await.ok_or(())).await.ok().cloned()
+    }
+
     /// A holding's part of a piece, unless that cannot be read.
     async fn cut(
         self: Arc<Self>,
@@ -155,9 +171,7 @@ impl<P: Piece> Pool<P> {
         sketch: Arc<Sketch>,
         shard: &dyn Shard,
     ) -> Option<(Digest, Bytes)> {
-        let recent = self.recent.lock().entry(sketch.root);
-        let read = || if holding.is_shelf() { shard.read_wide(sketch.root) } else { shard.read(sketch.root) };
-        let lanes = recent.get_or_try_init(async || read().await.ok_or(())).await.ok()?.clone();
+        let lanes = self.read(holding.is_shelf(), sketch.root, shard).await?;
         let cut = move || {
             let part = holding.part.of(&lanes, lanes.len() / self.lanes);
             sketch.fingerprints.get_or_init(|| self.fingerprints(&lanes, self.lanes));

@@ -43,9 +43,6 @@ pub struct MachineState {
     wait: Option<(f64, Instant)>,
 }
 
-/// The pieces that a holding has been sent, with the fingerprints of its part of them.
-pub type Sent = HashMap<Digest, (Weak<Sketch>, Fingerprints)>;
-
 /// One part of every piece, on one worker.
 pub struct Holding {
     /// Its shelf's differs in the last bit.
@@ -56,7 +53,8 @@ pub struct Holding {
     pub shelf: Option<Arc<Self>>,
     /// The editions that the worker has confirmed. `None` until it has had a whole one.
     pub editions: Mutex<Option<BTreeSet<u64>>>,
-    pub pieces: Mutex<Sent>,
+    /// The pieces that it has been sent, with the fingerprints of this part of them.
+    pub pieces: Mutex<HashMap<Digest, (Weak<Sketch>, Fingerprints)>>,
     /// The queries whose totals it need not keep, until it is told.
     pub finished: Mutex<Vec<u64>>,
 }

@@ -6,11 +6,17 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use lanternfold_protocol::trust::Digest;
-use lanternfold_server::scan::{RUN, Term, View, WidePiece};
+use lanternfold_server::scan::{Needed, RUN, View, WidePiece};
 
-/// For each run that a query covers: place by place, the coefficient in each lane. Those beyond the end are zeros.
-pub type Runs = BTreeMap<usize, Vec<u8>>;
+/// Where the pieces lie that one range needs. Every query for that range has the same.
+pub struct Placed {
+    /// For each run that has any: their places there, and their rows' kinds and numbers.
+    runs: BTreeMap<usize, Vec<(u16, u8, u32)>>,
+    /// Those that the shelf lacks.
+    pub rest: Arc<[Needed]>,
+}
 
 #[derive(Clone, Default)]
 pub struct Shelf {
@@ -58,17 +64,34 @@ impl Shelf {
         })
     }
 
-    /// Takes the terms whose pieces it has.
-    pub fn take(&self, terms: &mut Vec<Term>, lanes: usize) -> Runs {
-        let mut runs = Runs::new();
-        terms.retain(|term| {
-            let Some(&place) = self.places.get(&term.root) else { return true };
-            let (run, start) = (runs.entry(place / RUN).or_default(), place % RUN * lanes);
-            run.resize(run.len().max(start + lanes), 0);
-            run[start..][..lanes].iter_mut().zip(term.by_lane).for_each(|(sum, factor)| *sum ^= factor);
-            false
-        });
-        runs
+    pub fn find(&self, needed: &[Needed]) -> Placed {
+        let (mut runs, mut rest) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for one in needed {
+            match self.places.get(&one.root) {
+                Some(at) => runs.entry(at / RUN).or_default().push(((at % RUN) as u16, one.kind as u8, one.row as u32)),
+                None => rest.push(*one),
+            }
+        }
+        runs.values_mut().for_each(|run| run.sort_unstable());
+        Placed { runs, rest: rest.into() }
+    }
+}
+
+impl Placed {
+    /// As [`Coefficients::Runs`](crate::messages::Coefficients::Runs), from those for each kind of row, each lane and each row.
+    pub fn runs(&self, coefficients: &[Vec<Vec<u8>>; 2]) -> Vec<(usize, Bytes)> {
+        let of_run = |(&number, run): (&usize, &Vec<(u16, u8, u32)>)| {
+            let places = run.last().map_or(1, |&(place, ..)| usize::from(place) + 1);
+            let mut lanes = vec![0; coefficients[0].len() * places];
+            for (nth, lane) in lanes.chunks_mut(places).enumerate() {
+                let by_kind = coefficients.each_ref().map(|lanes| &lanes[nth][..]);
+                for &(place, kind, row) in run {
+                    lane[usize::from(place)] ^= by_kind[usize::from(kind)][row as usize];
+                }
+            }
+            (number, lanes.into())
+        };
+        self.runs.iter().map(of_run).collect()
     }
 }
 
@@ -106,14 +129,21 @@ mod tests {
                 assert_eq!(shelf.left_out, 10 * (offered.len() - fitting));
                 assert!(Arc::ptr_eq(&shelf.towards(&offered, 10 * fitting, STEP).view, &shelf.view));
 
-                let term = |piece: &WidePiece| Term { root: piece.root, by_lane: piece.root.0 };
-                let mut terms = Vec::from_iter(offered.iter().map(term));
-                let runs = shelf.take(&mut terms, 2);
-                assert!(terms.iter().map(|term| term.root).eq(offered[fitting..].iter().map(|piece| piece.root)));
+                let need = |(row, piece): (usize, &WidePiece)| Needed { kind: row % 2, row, root: piece.root };
+                let placed = shelf.find(&Vec::from_iter(offered.iter().enumerate().map(need)));
+                assert!(placed.rest.iter().map(|one| one.root).eq(offered[fitting..].iter().map(|piece| piece.root)));
+                let lane = |kind, nth| {
+                    let of_row =
+                        |(row, piece): (usize, &WidePiece)| if row % 2 == kind { piece.root.0[nth] } else { 9 };
+                    Vec::from_iter(offered.iter().enumerate().map(of_row))
+                };
+                let runs = BTreeMap::from_iter(placed.runs(&[0, 1].map(|kind| vec![lane(kind, 0), lane(kind, 1)])));
                 for place in 0..shelf.view.stripes() {
-                    let taken = runs.get(&(place / RUN)).and_then(|run| run.chunks(2).nth(place % RUN));
+                    let run = runs.get(&(place / RUN)).map_or(&[][..], |run| run);
+                    let (first, second) = run.split_at(run.len() / 2);
+                    let taken = [first, second].map(|lane| lane.get(place % RUN).copied().unwrap_or(0));
                     let piece = shelf.view.get(place);
-                    assert_eq!(taken.unwrap_or(&[0; 2]), piece.map_or(&[0; 2][..], |piece| &piece.root.0[..2]));
+                    assert_eq!(taken, piece.map_or(&[0; 2][..], |piece| &piece.root.0[..2]));
                     assert!(piece.is_none_or(|piece| piece.range == shelf.ranges[place / RUN]));
                 }
             }

@@ -1,16 +1,16 @@
 //! Keeping the [`Shelf`] up with the server's wide rows, as far as the workers have memory to spare for them.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use lanternfold_protocol::offload;
 use lanternfold_protocol::timing::CHORE_PAUSE;
-use lanternfold_server::scan::{Shard, WidePiece};
+use lanternfold_server::scan::{Needed, Shard, WidePiece};
 use tokio::time::{sleep, timeout};
 
 use super::editions::Editions;
 use super::machine::Holding;
-use super::shelf::Shelf;
+use super::shelf::{Placed, Shelf};
 use super::{Piece, Pool, State};
 
 /// A query waits until the workers have the newest shelf, so one has at most so many new pieces: 67 MB.
@@ -20,13 +20,24 @@ const STEP: usize = 256;
 pub struct Shelves {
     pub newest: Arc<Shelf>,
     pub editions: Editions<WidePiece>,
+    /// What ranges have lately needed of the newest. Finding 58,000 pieces for each long read would take half a core.
+    found: Vec<(Weak<[Needed]>, Arc<Placed>)>,
 }
 
 impl Shelves {
     pub fn new() -> Self {
-        let mut shelves = Self { newest: Arc::default(), editions: Editions::new() };
+        let mut shelves = Self { newest: Arc::default(), editions: Editions::new(), found: Vec::new() };
         shelves.editions.prepare(&shelves.newest.view);
         shelves
+    }
+
+    /// On the newest shelf.
+    pub fn find(&mut self, needed: &Arc<[Needed]>) -> Arc<Placed> {
+        self.found.retain(|(of, _)| of.strong_count() > 0);
+        if let Some((_, placed)) = self.found.iter().find(|(of, _)| of.ptr_eq(&Arc::downgrade(needed))) {
+            return placed.clone();
+        }
+        self.found.push_mut((Arc::downgrade(needed), self.newest.find(needed).into())).1.clone()
     }
 }
 
@@ -62,6 +73,7 @@ impl<P: Piece> Pool<P> {
     fn put_up(&self, shelf: Arc<Shelf>) -> u64 {
         let shelves = &mut *self.shelves.lock();
         if shelves.editions.prepare(&shelf.view) {
+            shelves.found.clear();
             self.stirred.notify_waiters();
         }
         shelves.newest = shelf;

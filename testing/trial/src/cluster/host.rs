@@ -109,7 +109,11 @@ async fn settle(plan: &Path, part: Part, nodes: &[Process]) -> Result<()> {
         let settings = match node.role {
             Role::Server => NodeSettings {
                 scan_threads: Some(cores),
-                message_threads: Some(lanternfold_node::message_threads_of_server(cores)),
+                message_threads: Some(if workers.is_some() {
+                    cores
+                } else {
+                    lanternfold_node::message_threads_of_server(cores)
+                }),
                 ..settings
             },
             _ => NodeSettings { message_threads: Some(cores), ..settings },
