@@ -53,10 +53,17 @@ It needs no lease after its first call. A dropped row's lease is longer by the t
 - In a new test, four readers of 16 slots met servers that gave 2.5 ranges a second, and one was refused for overload. We blamed the fixed places, which then began at 12 rows, and next the 16 ranges at once. It fails without either.
 - With the `Park` and only eight at once, a read that had found no relay left a slow line too full for the next, in the simulation. With 16 it does not. Why was not traced, and a device that is short of memory still keeps eight.
 
+## What a review made within the project found
+
+- **That test of four starved readers cannot pass,** and fails on `ba761ac1` too. It asks for 26 s of work, and its tapped readers count no bytes, so nothing puts off their 20 s. It is on the branch `archive/starved-short-readers`.
+  We ran it once each with 2, 4 and 8 readers, and servers that take 50 to 400 ms a range. Of 98 reads, 49 ended before this change and 56 after it. With three relays it was 43 and 49.
+- **A kept query outlived a purge.** A read that began before it could bring the document minutes later, and its totals stayed in memory for as long as it was sent again. Now a purge that ends a lease drops all kept queries.
+- **Workers lost their shelf of long documents whenever over 32 pieces came at once,** and so at each step of filling it. Nothing kept the old shelf until the new one had arrived, so they unpacked all of it, and ranges went to the disk.
+  Now the last that they held stays meanwhile, and queries use it. If it has pieces that were dropped, it stays for about 4 s at most.
+
 ## What is left
 
 - Nothing here was measured with a large class. The 250 pieces a second behind the grace are a guess at a slow, shared disk.
-- That test still fails, and is on the branch `archive/starved-short-readers`. Its cause was not traced, and it was not run on the earlier program.
 - A device with eight reads of the larger classes under way can use up its credential's memory at a relay.
 - A relay that stalls a larger read is left only after the grace, which is 6 minutes for the first stripe at ten million.
 - A probe is not sent again. So it ends no pass of over 4.4 s, and a server that lies only in those is not found. Its readers get an error, and never wrong bytes.

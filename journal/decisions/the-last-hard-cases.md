@@ -19,6 +19,9 @@ Six are paused, and seven links have twice the rate that they need for 20 reads 
 The jam came back. Our reading is that it leaves the thin links looking unpunctual, so that a relay buys spares, whose sums go over five of those links. Only a full intake made sums dearer. Four liars cannot set the fifth fullest link, and so a jam on fewer is still not priced.
 We also guessed that further sums were fetched too early. Waiting three times as long for them changed no figure. The new price has not run on many machines.
 
+A review made within the project asked whether noisy links now suppress spares. It ran a copy of the formulas on 200 reads each, with delays of 5 to 50 ms at random on some or all links, and 34 to 40 servers.
+The mean wait changed by 2 ms at most in ten of eleven cases. With six down and eight links at 50 ms, the occasional spare went, and the mean rose from 218 to 232 ms. That is calculated.
+
 ## Twelve servers at a fifth of their speed: missed
 
 | A quick server's queries a second | Reads a second | The control | 8 slow | 12 slow | 12 slow, with one axis |

@@ -139,6 +139,24 @@ fn long_reads_end_though_a_pass_outlasts_a_call_while_plain_reads_go_on() {
     });
 }
 
+/// The purge comes in the first of the calls that the pass takes. The row has nothing in later stripes.
+#[test]
+fn a_kept_query_does_not_bring_what_was_purged_meanwhile() {
+    holds_once(shape(), async |load| {
+        fill(load, 1500).await;
+        put(&load.person(Role::Writer).client, "purged", 4).await;
+        slow_down_disks(load, 64);
+        let ((reader, _), admin, wanted) = (noted_reader(load), load.person(Role::Admin).client, name("purged"));
+        let purge = async {
+            sleep(2 * SECOND).await;
+            admin.admin().purge(name("purged")).await.unwrap()
+        };
+        let (read, purged) = tokio::join!(biased; reader.get_as(&wanted, Class::SixtyFour), purge);
+        let read = read.unwrap();
+        assert!(read.bytes.is_none() && read.snapshot >= purged.snapshot);
+    });
+}
+
 /// The dice fall the same each time. Ranges are asked for again, and a stripe at a time.
 #[test]
 fn a_read_that_waits_for_a_pass_is_the_same_for_every_name() {

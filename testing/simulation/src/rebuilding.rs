@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::attacks::{holds_once, real_code};
 use crate::faults::{MachineFault, inject, restore};
-use crate::late_heads::{first_piece, holders, tell};
+use crate::late_heads::{holders, tell};
 use crate::load::{Load, NAMES};
 use crate::machine::Machine;
 use crate::shape::Shape;
@@ -259,12 +259,14 @@ fn a_purge_takes_a_piece_out_of_a_helpers_stock_and_it_is_not_rebuilt_from_what_
 
 #[test]
 fn a_server_rebuilds_for_others_at_its_own_pace_whatever_they_ask_for() {
-    holds_once(real_code(16 << 10, 0), async |load| {
+    holds_once(Shape { documents: 24 * 16, ..real_code(16 << 10, 0) }, async |load| {
         let server = load.library.servers()[0].state.lock().server.clone().unwrap();
         let fetched = count_fetches(load);
         let ask = |root, share| server.clone().handle(Rebuild(GetPiece::new(root, share)).into());
-        let (File::Piece(root), unknown) = (first_piece(load).await, Digest::default()) else { unreachable!() };
-        assert!(matches!(ask(root, 40).await, Err(Refusal::Invalid(_))));
+        let (catalog, unknown) = (wide_rows::catalog(load).await, Digest::default());
+        // Calls for one root go one after another, which would take that long with no pace at all.
+        let roots = Vec::from_iter(catalog.stripes().iter().flatten().map(|stripe| stripe.root));
+        assert!(matches!(ask(roots[0], 40).await, Err(Refusal::Invalid(_))));
         assert!(join_all((0..500).map(|_| ask(unknown, 1))).await.iter().all(|reply| *reply == Err(Refusal::Missing)));
         assert_eq!(fetched.load(Relaxed), 0);
         for other in load.library.servers() {
@@ -274,7 +276,8 @@ fn a_server_rebuilds_for_others_at_its_own_pace_whatever_they_ask_for() {
             });
         }
         let began = Instant::now();
-        assert!(join_all((0..500).map(|_| ask(root, 1))).await.iter().all(|reply| *reply == Err(Refusal::Missing)));
+        let replies = join_all(roots.iter().cycle().take(500).map(|&root| ask(root, 1))).await;
+        assert!(replies.iter().all(|reply| *reply == Err(Refusal::Missing)));
         // Had those pieces been there, that would have been 197 MB.
         assert!(began.elapsed() > 2 * SECOND, "{:?}", began.elapsed());
     });

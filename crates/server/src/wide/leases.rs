@@ -42,6 +42,8 @@ pub struct Leases {
     oldest: u64,
     /// How often rows have come or gone, and the last snapshot in which any did.
     changes: (u64, u64),
+    /// How often a purge has ended leases, or may have in commits that were passed over.
+    pub purges: u64,
     shelved: BTreeMap<(NameTag, [u8; 16]), Shelf>,
     /// When each name was last purged. `None` stands for any, where commits were passed over.
     purged: BTreeMap<Option<NameTag>, Instant>,
@@ -70,6 +72,7 @@ impl Leases {
         self.rows = wide.iter().map(|(id, row)| (id, (row.clone(), row.slots()))).collect();
         (self.dropped, self.oldest, self.covered) = (BTreeMap::new(), wide.last_drop(), BTreeMap::new());
         wide.iter().flat_map(|(_, row)| covered_in(row)).for_each(|root| *self.covered.entry(root).or_default() += 1);
+        self.purges += 1;
         let last_added = self.rows.keys().next_back().map_or(0, |id| id.added);
         self.changes = (self.changes.0 + 1, last_added.max(self.oldest));
     }
@@ -109,6 +112,7 @@ impl Leases {
         }
         // Any of them may hold what is purged.
         if !commit.archive.purged.is_empty() {
+            self.purges += u64::from(self.dropped.values().any(|dropped| dropped.is_leased));
             self.dropped.values_mut().for_each(|dropped| dropped.is_leased = false);
             self.shelved.retain(|(tag, _), _| !commit.archive.purged.contains(tag));
             commit.archive.purged.iter().for_each(|&tag| self.doubt_uploads(Some(tag)));

@@ -9,6 +9,7 @@
 mod circle;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -59,6 +60,7 @@ pub(crate) struct Passes {
     places: [Semaphore; 2],
     kept: Mutex<BTreeMap<(AccountId, Digest), Kept>>,
     long_kibibytes: Arc<Semaphore>,
+    purges: AtomicU64,
 }
 
 struct Kept {
@@ -73,7 +75,14 @@ struct Call<'a>(&'a Passes, (AccountId, Digest));
 impl Passes {
     pub fn new(scheme: Scheme) -> Self {
         let (circles, kept, places) = (Mutex::default(), Mutex::default(), [CIRCLES_AT_ONCE; 2].map(Semaphore::new));
-        Self { scheme, circles, places, kept, long_kibibytes: Semaphore::new(LONG_QUERIES_KIB).into() }
+        Self {
+            scheme,
+            circles,
+            places,
+            kept,
+            long_kibibytes: Semaphore::new(LONG_QUERIES_KIB).into(),
+            purges: 0.into(),
+        }
     }
 
     /// Each lane's total over `terms`, end to end, written over `totals`.
@@ -132,9 +141,11 @@ impl Passes {
         job.totals(|totals| totals.clone())
     }
 
-    /// Drops the queries that nobody has asked for in a reader's patience.
-    pub fn expire(&self) {
-        self.kept.lock().retain(|_, kept| kept.last_asked.elapsed() < READ_PATIENCE + QUERY_LIFETIME);
+    /// Drops the queries that nobody has asked for in a reader's patience, or all if the count of
+    /// [`purges`](super::Leases::purges) has changed: their totals may hold what was purged.
+    pub fn expire(&self, purges: u64) {
+        let may_stay = self.purges.swap(purges, Relaxed) == purges;
+        self.kept.lock().retain(|_, kept| may_stay && kept.last_asked.elapsed() < READ_PATIENCE + QUERY_LIFETIME);
     }
 
     fn circle_of(&self, range: Range) -> Arc<Circle> {

@@ -83,13 +83,8 @@ impl<P: Piece> Elsewhere<P> for Pool<P> {
         needed: &Arc<[Needed]>,
         coefficients: &[Vec<Vec<u8>>; 2],
     ) -> Option<(Arc<dyn FarLanes>, Arc<[Needed]>)> {
-        if !self.state.lock().have_enough_shelves(Holding::is_loaded) {
-            return None;
-        }
-        let (edition, view, placed) = {
-            let shelves = &mut *self.shelves.lock();
-            (shelves.editions.of(&shelves.newest.view), shelves.newest.view.clone(), shelves.find(needed))
-        };
+        let (edition, shelf) = self.shelf_to_ask()?;
+        let (view, placed) = (shelf.view.clone(), self.shelves.lock().find(edition.id, &shelf, needed));
         let runs = Some(placed.runs(coefficients)).filter(|runs| !runs.is_empty())?;
         let number = self.ranges.fetch_add(1, Relaxed);
         Some((self.open(number, (edition, view), scheme, Coefficients::Runs(runs)), placed.rest.clone()))

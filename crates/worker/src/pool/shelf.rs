@@ -64,6 +64,10 @@ impl Shelf {
         })
     }
 
+    pub fn has_all_of(&self, other: &Self) -> bool {
+        other.places.keys().all(|root| self.places.contains_key(root))
+    }
+
     pub fn find(&self, needed: &[Needed]) -> Placed {
         let (mut runs, mut rest) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for one in needed {

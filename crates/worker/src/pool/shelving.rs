@@ -4,40 +4,52 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use lanternfold_protocol::offload;
-use lanternfold_protocol::timing::CHORE_PAUSE;
+use lanternfold_protocol::timing::{CHORE_PAUSE, RETENTION};
 use lanternfold_server::scan::{Needed, Shard, WidePiece};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::editions::Editions;
+use super::editions::{Edition, Editions};
 use super::machine::Holding;
 use super::shelf::{Placed, Shelf};
 use super::{Piece, Pool, State};
 
-/// A query waits until the workers have the newest shelf, so one has at most so many new pieces: 67 MB.
+/// A shelf is of no use until the workers have all of it, so one has at most so many new pieces: 67 MB.
 const STEP: usize = 256;
 
 /// The newest shelf, and those that queries still name.
 pub struct Shelves {
     pub newest: Arc<Shelf>,
+    /// The last that the workers were seen to hold, and when. Were it to go before the next has come, they would unpack it all.
+    held: Option<(Arc<Shelf>, Instant)>,
     pub editions: Editions<WidePiece>,
-    /// What ranges have lately needed of the newest. Finding 58,000 pieces for each long read would take half a core.
-    found: Vec<(Weak<[Needed]>, Arc<Placed>)>,
+    /// What ranges have lately needed, by edition. Finding 58,000 pieces for each long read would take half a core.
+    found: Vec<(u64, Weak<[Needed]>, Arc<Placed>)>,
 }
 
 impl Shelves {
     pub fn new() -> Self {
-        let mut shelves = Self { newest: Arc::default(), editions: Editions::new(), found: Vec::new() };
+        let mut shelves = Self { newest: Arc::default(), held: None, editions: Editions::new(), found: Vec::new() };
         shelves.editions.prepare(&shelves.newest.view);
         shelves
     }
 
-    /// On the newest shelf.
-    pub fn find(&mut self, needed: &Arc<[Needed]>) -> Arc<Placed> {
-        self.found.retain(|(of, _)| of.strong_count() > 0);
-        if let Some((_, placed)) = self.found.iter().find(|(of, _)| of.ptr_eq(&Arc::downgrade(needed))) {
+    /// On the shelf of that edition.
+    pub fn find(&mut self, edition: u64, shelf: &Shelf, needed: &Arc<[Needed]>) -> Arc<Placed> {
+        self.found.retain(|(_, of, _)| of.strong_count() > 0);
+        let known = self.found.iter().find(|(on, of, _)| *on == edition && of.ptr_eq(&Arc::downgrade(needed)));
+        if let Some((.., placed)) = known {
             return placed.clone();
         }
-        self.found.push_mut((Arc::downgrade(needed), self.newest.find(needed).into())).1.clone()
+        self.found.push_mut((edition, Arc::downgrade(needed), shelf.find(needed).into())).2.clone()
+    }
+
+    /// Returns it. An earlier one with other pieces goes soon in any case, since those may have been purged.
+    fn note_newest(&mut self, is_held: bool) -> Arc<Shelf> {
+        if is_held {
+            self.held = Some((self.newest.clone(), Instant::now()));
+        }
+        self.held.take_if(|(held, at)| at.elapsed() > RETENTION / 2 && !self.newest.has_all_of(held));
+        self.newest.clone()
     }
 }
 
@@ -53,7 +65,7 @@ impl<P: Piece> Pool<P> {
                 (!state.holdings.is_empty(), is_held)
             };
             let offered = if has_workers { shard.wide_pieces().await } else { Vec::new() };
-            let shelf = self.shelves.lock().newest.clone();
+            let shelf = self.shelves.lock().note_newest(may_grow);
             let (left_out, step) = (shelf.left_out, if may_grow { STEP } else { 0 });
             if has_workers || shelf.view.pieces().next().is_some() {
                 let next = offload(move || shelf.towards(&offered, room, step)).await;
@@ -68,6 +80,16 @@ impl<P: Piece> Pool<P> {
                 None => sleep(CHORE_PAUSE).await,
             }
         }
+    }
+
+    /// The newest shelf that the workers hold. So no query waits for one.
+    pub(super) fn shelf_to_ask(&self) -> Option<(Arc<Edition>, Arc<Shelf>)> {
+        let both = {
+            let Shelves { newest, held, editions, .. } = &mut *self.shelves.lock();
+            let both = [&*newest].into_iter().chain(held.iter().map(|(shelf, _)| shelf));
+            Vec::from_iter(both.map(|shelf| (editions.of(&shelf.view), shelf.clone())))
+        };
+        both.into_iter().find(|(edition, _)| self.state.lock().have_enough_shelves(|holding| holding.has(edition.id)))
     }
 
     fn put_up(&self, shelf: Arc<Shelf>) -> u64 {
@@ -105,7 +127,7 @@ impl State {
     }
 
     /// Whether the workers that are up, and whose part of the shelf `is_ready`, make up the whole of it.
-    pub(super) fn have_enough_shelves(&self, is_ready: impl Fn(&Holding) -> bool) -> bool {
+    fn have_enough_shelves(&self, is_ready: impl Fn(&Holding) -> bool) -> bool {
         let shelves = self.holdings.iter().filter_map(|holding| holding.shelf.as_deref());
         let ready = shelves.filter(|shelf| is_ready(shelf) && shelf.machine.state.lock().report().is_some());
         let parts = BTreeSet::from_iter(ready.map(|shelf| shelf.part));

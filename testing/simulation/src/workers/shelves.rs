@@ -86,6 +86,29 @@ fn long_reads_do_not_wait_for_the_disk_and_no_fault_of_a_worker_fails_one() {
     }
 }
 
+/// They take several updates. A worker that was left without a shelf meanwhile would unpack all of it, and be asked nothing.
+#[test]
+fn a_worker_goes_on_serving_while_many_long_documents_come() {
+    holds_once(shape(), async |load| {
+        let (documents, (server, workers)) = (put_many(load, 3).await, needed_server(load, 1, 1).await);
+        sleep(3 * SECOND).await;
+        workers[0].replug(|cable| cable.delay = 40);
+        let (before, writer) = (held_bytes(&workers[0]), load.person(Role::Writer).client);
+        let write = async {
+            join_all((0..48).map(async |nth| put(&writer, &format!("more-{nth}"), 16).await)).await;
+            sleep(5 * SECOND).await;
+        };
+        let watch = async {
+            while status(&server).scan.unwrap().workers == [WorkerState::Serving] {
+                sleep(SECOND / 200).await;
+            }
+        };
+        tokio::select! { biased; () = write => {} () = watch => panic!("the worker has lost its shelf") }
+        assert!(held_bytes(&workers[0]) > before);
+        read_all(load, &documents).await;
+    });
+}
+
 /// Whichever of the three it is, another is asked in its place.
 #[test]
 fn a_worker_that_is_wrong_only_about_ranges_spoils_none() {

@@ -129,7 +129,7 @@ async fn a_query_that_comes_again_goes_on_to_the_right_totals_and_all_its_memory
                 let away = if rng.random_bool(0.05) { 30_000 } else { 2000 };
                 let [pause, stays] = [away, 6000].map(|most| Duration::from_millis(rng.random_range(0..most)));
                 sleep(pause).await;
-                passes.expire();
+                passes.expire(0);
                 match timeout(stays, call(&passes, (&disk, &work), asked, &terms)).await {
                     Err(_) | Ok(Err(Refusal::TimedOut)) => {}
                     Ok(outcome) => return (terms, outcome),
@@ -148,7 +148,7 @@ async fn a_query_that_comes_again_goes_on_to_the_right_totals_and_all_its_memory
             outcomes[usize::from(is_lost)] += 1;
         }
         sleep(2 * READ_PATIENCE).await;
-        passes.expire();
+        passes.expire(0);
         assert_eq!(passes.long_kibibytes.available_permits(), LONG_QUERIES_KIB);
     }
     assert!(outcomes.iter().all(|&count| count > 20), "{outcomes:?}");
