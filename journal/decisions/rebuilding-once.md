@@ -63,6 +63,10 @@ With the index's pieces of 64 KiB, four busy cores allow only about 45.
 - Each commit listed all that every region lacked. It now looks for 1,024 at a time.
 - A piece at which the server's own try had once failed was never asked of a helper. So a cut in the network could leave a whole backlog at 5 MB a second.
 
+## What a review made within the project found
+
+The test of a helper's pace passed with the pace taken out, since its 500 calls for one root waited for each other. It now asks for 16 roots, and without the pace takes 0.27 s where it demands 2.
+
 ## What is left
 
 - Each piece is a call of its own, which is much of the cost for the index.

@@ -217,7 +217,8 @@ fn searches(large_from: Option<u64>) -> Vec<Vec<Sighting>> {
         sleep(60 * SECOND).await;
 
         let ((reader, tap), mut missed) = (behind_a_steady_line(load, SECOND / 2, false), 0);
-        let many = (0..6).map(|word| String::from_iter((100..116).map(|text| format!("t{text}w{word} "))));
+        // Each misses a hand about three times in ten, by where the index happens to have its words.
+        let many = (0..16).map(|word| String::from_iter((100..116).map(|text| format!("t{text}w{word} "))));
         for text in ["t1w1", "t7w7 t8w8", "\"t9w1 t9w2 t9w3\"", "zymurgy"].map(String::from).into_iter().chain(many) {
             let request = SearchRequest { text: text.clone(), ..SearchRequest::default() };
             let found = reader.search_text(About::Words, request).await.unwrap();
