@@ -14,15 +14,18 @@ pub trait Elsewhere<P>: Send + Sync {
     /// Takes a finished query over so many stripes of `view`. The work begins when sums are asked for.
     fn begin(self: Arc<Self>, view: Arc<View<P>>, scheme: Scheme, query: Query, stripes: usize) -> Arc<dyn FarLanes>;
 
-    /// The same for one range of a long read, if it holds any of the `needed` pieces. Also returns those that it does not.
+    /// The same for one range of a long read, if it holds any of the `needed` pieces.
     /// There are `coefficients` for each kind of row, each lane and each row.
     fn begin_range(
         self: Arc<Self>,
         scheme: Scheme,
         needed: &Arc<[Needed]>,
         coefficients: &[Vec<Vec<u8>>; 2],
-    ) -> Option<(Arc<dyn FarLanes>, Arc<[Needed]>)>;
+    ) -> Option<FarAndRest>;
 }
+
+/// A range's totals over the pieces that are held elsewhere, and the other pieces.
+pub type FarAndRest = (Arc<dyn FarLanes>, Arc<[Needed]>);
 
 /// One stripe that a range takes in.
 #[derive(Clone, Copy)]

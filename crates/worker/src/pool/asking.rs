@@ -13,7 +13,7 @@ use lanternfold_protocol::timing::{CONNECT_LIMIT, QUERY_LIFETIME, QUICK_CALL, RE
 use lanternfold_protocol::trust::encoding::{decode_sharing, encode};
 use lanternfold_protocol::{Refusal, offload};
 use lanternfold_scheme::{Fingerprint, Part, Query, Scheme, Widths};
-use lanternfold_server::scan::{Elsewhere, FarLanes, Needed, RUN, View};
+use lanternfold_server::scan::{Elsewhere, FarAndRest, FarLanes, Needed, RUN, View};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -82,7 +82,7 @@ impl<P: Piece> Elsewhere<P> for Pool<P> {
         scheme: Scheme,
         needed: &Arc<[Needed]>,
         coefficients: &[Vec<Vec<u8>>; 2],
-    ) -> Option<(Arc<dyn FarLanes>, Arc<[Needed]>)> {
+    ) -> Option<FarAndRest> {
         let (edition, shelf) = self.shelf_to_ask()?;
         let (view, placed) = (shelf.view.clone(), self.shelves.lock().find(edition.id, &shelf, needed));
         let runs = Some(placed.runs(coefficients)).filter(|runs| !runs.is_empty())?;
