@@ -63,6 +63,14 @@ Small blocks cut lists and runs as a larger library would. Those of 500 bytes st
 The indexer's cache codes a text's keys in the same way, and takes 14.7 KB a text where it took 33.3. The raw figures of 26.9 KB are from before that.
 An index of an earlier format is no longer read. That removed four kinds of fallback from the planner.
 
+## What a review made within the project found
+
+- **The run of a phrase's last three words was left out where it lay in over two blocks.** In a test 17 of 18 unmarked matches then lacked the phrase. It is now read like the phrase's other runs, and who is not seen in it is a near miss.
+  A model of 588 texts, with each phrase's own opinion left out, gave 0.1% false for four words with all runs. It gave 1.6% of all matches without the lists, and without those runs that would be long at ten million.
+- The pause for ranking had grown only in Rust. In JavaScript it now has 10 ms for each block too, which is three times the native figure above and was not measured in WebAssembly.
+- **Small blocks do not stand for a large library's collisions of pairs.** At ten million, each of the 2²⁵ hashes of a class has some 200 entries of other pairs on average (calculated). Those count as matches of a phrase of two words
+  if both words' lists are cut short. Five more bits would cost little there, and are the next change of the format.
+
 ## Wrong guesses
 
 We expected the shuffle of dealt blocks to be good enough at any size. With the smaller index a test found neighbours left together among 150 blocks, so it is now a Feistel network.

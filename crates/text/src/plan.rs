@@ -160,8 +160,7 @@ impl SearchPlan {
             };
             self.uncompared.extend(citation.map(Kind::Word).into_iter().cartesian_product(asked));
             self.misses_citers |= citation.is_some();
-            self.doubts_phrase |=
-                matches!(need.kind, Kind::Run(_) | Kind::Check(_)) && need.compound.is_none() && !need.label.is_empty();
+            self.doubts_phrase |= matches!(need.kind, Kind::Run(_)) && need.compound.is_none();
         }
     }
 

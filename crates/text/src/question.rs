@@ -314,12 +314,10 @@ fn add_phrase(needs: &mut Vec<Wish>, phrase: &[&str]) {
     let last = phrase.len().saturating_sub(Run::MOST_WORDS);
     for at in 0..phrase.len() - 1 {
         let words = &phrase[at..phrase.len().min(at + Run::MOST_WORDS)];
-        needs.push(if at == last || at < last && at % (Run::MOST_WORDS - 1) == 0 {
-            // These have every join of the phrase.
+        let has_joins = at == last || at < last && at % (Run::MOST_WORDS - 1) == 0;
+        // Those have every join of the phrase. But a key tells little of its fourth word, and no other of them has the last.
+        needs.push(if has_joins || words.len() == Run::MOST_WORDS - 1 {
             wish(2, Kind::Run(run(words)), quoted(words))
-        } else if words.len() == Run::MOST_WORDS - 1 {
-            // A key tells little of its fourth word, and no other of those has the last.
-            wish(2, Kind::Check(run(words)), quoted(words))
         } else {
             wish(4, Kind::Check(run(words)), "")
         });

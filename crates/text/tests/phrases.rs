@@ -78,6 +78,17 @@ fn a_phrase_is_found_in_a_text_that_the_lists_of_its_words_leave_out() {
 }
 
 #[test]
+fn a_phrase_whose_last_three_words_fill_many_blocks_is_not_taken_for_one_that_ends_otherwise() {
+    for others in [1000, 20_000] {
+        let mut texts = vec!["zone of the court".to_owned()];
+        texts.extend((0..1000).map(|word| format!("court zone of the w{word}x")));
+        texts.extend((0..others).map(|word| format!("of the court w{word}x")));
+        let (sure, is_whole) = search(&index(&texts, Scratch::MEMORY, 500, 12), "zone of the court", 24);
+        assert!(sure == [0].into() || sure.is_empty() && !is_whole && others > 1000, "{sure:?} beside {others}");
+    }
+}
+
+#[test]
 fn an_earlier_programs_index_is_told_from_a_present_one_and_from_a_later_one() {
     let mut header = index(&[], Scratch::MEMORY, 300, 1).header.seal(&ALL_KEYS).unwrap();
     let present = header[0];
