@@ -349,7 +349,9 @@ export class Reader {
     if (!hasRecords) {
       search.free();
       if (failure) throw failure;
-      return { subject, switched, fetched: { searchable, directories: wasm.Search.directories(), blocks: blocks! } };
+      const all = index.generations.reduce((sum, generation) => sum + generation.blocks, 0);
+      const [directories, most] = [wasm.Search.directories(), Math.min(all, BLOCKS_IN_A_SEARCH)];
+      return { subject, switched, fetched: { searchable, directories, blocks: blocks!, most } };
     }
     const { names, padded } = await withinPause(CHOOSING_MS, () => {
       const names: [name: string, isInCollection: boolean][] = search.takeRecords(blocks);

@@ -13,6 +13,8 @@ const MOST_RESULTS = 1000;
 const SEARCHING_MS = 50;
 const A_DOCUMENT_MS = 0.003;
 const A_RESULT_MS = 0.05;
+/** And for each block that a search of the text may read, since a few long texts can fill those with runs of words. */
+const A_BLOCK_MS = 10;
 
 type Filter = (listed: Listed) => boolean;
 
@@ -21,8 +23,8 @@ export interface TextDelivery {
   subject: Subject;
   /** The snapshot that switched readers to the index, or 0 if the library has none. Rank with a listing that is no older. */
   switched: number;
-  /** @internal */
-  fetched?: { searchable: Bytes; directories: Uint8Array; blocks: Bytes[] };
+  /** @internal `most` is how many blocks any search of this index could have brought. */
+  fetched?: { searchable: Bytes; directories: Uint8Array; blocks: Bytes[]; most: number };
   /** @internal In a large library, where nothing is left to rank. */
   found?: Ranked;
 }
@@ -98,10 +100,12 @@ export function ranking(delivery: TextDelivery, listing: Listing, filter?: Filte
   const verdicts = filter && delivery.fetched && new wasm.Verdicts(listing.held, filter);
   const ranked = () => rank(delivery, listing, { limit: MOST_RESULTS }, filter, verdicts);
   return [
-    allowance(listing, delivery.fetched ? MOST_RESULTS : 0),
+    allowance(listing, delivery.fetched ? MOST_RESULTS : 0) + forBlocks(delivery),
     () => resultsOf(ranked(), delivery, listing, filter),
   ];
 }
+
+const forBlocks = ({ fetched }: TextDelivery) => A_BLOCK_MS * (fetched?.most ?? 0);
 
 function allowance({ size }: Listing, limit = 50): number {
   const documents = inSteps(size);
@@ -273,6 +277,7 @@ export class Finder {
 
   /** A page of what a search of the text has found. */
   rank(delivery: TextDelivery, request: SearchRequest): SearchTextPage {
-    return hidden(allowance(this.#listing, MOST_RESULTS), () => rank(delivery, this.#listing, request).page);
+    const pause = allowance(this.#listing, MOST_RESULTS) + forBlocks(delivery);
+    return hidden(pause, () => rank(delivery, this.#listing, request).page);
   }
 }
