@@ -30,6 +30,9 @@ cannot know of a follower, and gives up once it sees the follower's part listed.
 - A finished part stays until a switch has succeeded. One lost race used to throw it away.
 - A build that nobody waits for stops at its next text or block, and each build has its own threads.
 
+A review made within the project found that **two followers with one main part took each other's switches for a purge's.** Each dropped the other's job and began its own, so a main part that takes longer than an update never ended, and neither did a purge.
+Now one that finds another's part or job in the index forgets its own parts. A switch of unknown outcome is still taken for a purge's, which costs a main part that nobody needed.
+
 ## Figures
 
 `bench/following` ran each program once, both at the same time, on 4 cores of a machine whose load was 85 to 250 ([raw](../../bench/results/following.csv)). So waits are far too long, and processor times up to twice.

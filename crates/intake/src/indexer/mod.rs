@@ -263,7 +263,7 @@ impl Indexer {
         if std::mem::replace(&mut self.epochs, epochs) != epochs {
             // The new history need not follow from the catalog that we had.
             let may_have_forked = catalog.is_err() && self.catalog.is_some();
-            (self.catalog, self.done, self.known, self.own) = Default::default();
+            (self.catalog, self.done, self.known, self.changed, self.own) = Default::default();
             if may_have_forked {
                 catalog = self.maker.client.admin().catalog(None).await;
             }
@@ -286,6 +286,11 @@ impl Indexer {
         let (index, has_large_main) = (catalog.text_index(), self.has_large_main());
         match &mut self.own {
             Some(own) if own.switched == index.switched => return Ok(()),
+            // Two followers that went on with one main part would undo each other's switches and jobs for ever.
+            Some(own) if own.is_displaced_in(index) => {
+                (self.own, self.done) = (None, None);
+                return self.maker.kept.keep_only(std::iter::empty()).map_err(|error| self.maker.failure(error));
+            }
             Some(own) if may_go_on && has_large_main && own.is_in(index) => {
                 own.be_overtaken(index);
                 return Ok(());
@@ -300,7 +305,7 @@ impl Indexer {
         let Ok(header) = Header::open(&index.header, &IndexKeys(&client.keyring())) else { return Ok(()) };
         let parts = header.parts.into_iter().zip(&index.generations);
         let parts = parts.map_while(|(part, &generation)| kept.get(part, generation, self.circumstances(catalog)));
-        let (mut own, mut changed) = (Own::new(index.switched, Vec::new(), None), BTreeMap::new());
+        let (mut own, mut changed) = (Own::new(index, Vec::new(), None), BTreeMap::new());
         for Reopened { stored, is_recent, names } in parts {
             let at = stored.snapshot.max(own.base.last().map_or(0, |before| before.snapshot + 1));
             changed.extend(names.into_iter().map(|name| (name, at)));
@@ -395,7 +400,8 @@ impl Indexer {
             let mut contents = builder.into_contents().map_err(|error| self.maker.failure(error))?;
             // Any indexer numbers the same documents alike, so these are the contents of another's main part too.
             if let Some([part]) = header.as_ref().map(|header| &header.parts[..])
-                && let Some(&generation) = current.generations.first().filter(|main| main.blocks > SMALL_BLOCKS)
+                && let [generation] = current.generations[..]
+                && generation.blocks > SMALL_BLOCKS
                 && self.own.is_none()
             {
                 let (snapshot, tally, part) = (catalog.snapshot(), catalog.tally(), part.clone());
@@ -403,7 +409,7 @@ impl Indexer {
                 self.maker.kept.put(&mut main, &order).map_err(|error| self.maker.failure(error))?;
                 self.maker.kept.note(current.switched, Dues::default());
                 self.changed.clear();
-                (contents, self.own) = (main.contents.clone(), Some(Own::new(current.switched, vec![main], None)));
+                (contents, self.own) = (main.contents.clone(), Some(Own::new(current, vec![main], None)));
             }
             (self.known, self.known_read) = (vec![contents], read);
             return Ok((0, unread));
@@ -479,7 +485,7 @@ impl Indexer {
         keeps_previous: bool,
     ) -> Result<(), Error> {
         let client = &self.maker.client;
-        let mut new = Own::new(0, base, recent);
+        let mut new = Own::new(&TextIndex::default(), base, recent);
         self.known = new.parts().map(|part| part.contents.clone()).collect();
         let &Stored { snapshot, read, hash: contents, tally, .. } = new.parts().last().expect("it has a main part");
         self.known_read = read;
@@ -505,6 +511,8 @@ impl Indexer {
             new.previous = previous.take(TextIndex::MOST_GENERATIONS - generations.len()).collect();
             generations.extend(new.previous.iter().map(|(generation, _)| generation));
         }
+        new.listed = generations.iter().map(|generation| generation.id).collect();
+        self.own.iter_mut().for_each(|old| old.listed.extend(&new.listed));
         let switch =
             client.admin().switch_text_index(WriteId::random(), catalog.text_index(), header.into(), generations);
         let switched = switch.await;

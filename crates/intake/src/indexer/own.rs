@@ -1,5 +1,6 @@
 //! The index that an indexer can build upon, and the larger parts that it is making for that.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -22,6 +23,8 @@ pub struct Own {
     /// What will replace the main part and the middle one.
     pub jobs: [Option<Job>; 2],
     pub dues: Dues,
+    /// What the index listed when it became its own, and what it has tried to switch to since.
+    pub listed: BTreeSet<GenerationId>,
 }
 
 /// Why a new main part is needed, however little has changed.
@@ -42,9 +45,10 @@ pub struct Job {
 }
 
 impl Own {
-    pub fn new(switched: u64, base: Vec<Stored>, recent: Option<Stored>) -> Self {
+    pub fn new(index: &TextIndex, base: Vec<Stored>, recent: Option<Stored>) -> Self {
         let (switched_at, previous, jobs, dues) = Default::default();
-        Self { switched, switched_at, base, recent, previous, jobs, dues }
+        let (switched, listed) = (index.switched, index.generations.iter().map(|generation| generation.id).collect());
+        Self { switched, switched_at, base, recent, previous, jobs, dues, listed }
     }
 
     pub fn parts(&self) -> impl Iterator<Item = &Stored> {
@@ -60,6 +64,11 @@ impl Own {
     /// Whether this index begins with its parts.
     pub fn is_in(&self, index: &TextIndex) -> bool {
         index.generations.starts_with(&Vec::from_iter(self.parts().map(|part| part.generation)))
+    }
+
+    /// Whether this index has a part or a job of another indexer's.
+    pub fn is_displaced_in(&self, index: &TextIndex) -> bool {
+        index.generations.iter().any(|generation| !self.listed.contains(&generation.id))
     }
 
     /// Somebody else has switched to the same parts, which asks for a new main part. One that is under way for an earlier

@@ -41,6 +41,18 @@ async fn restart(small: &Small, cache: &str) -> (Indexer, Vec<String>) {
     (indexer, names)
 }
 
+/// It gets no further with a main part while the `gate` is locked.
+fn gated(small: &Small, cache: &str, gate: &Arc<tokio::sync::Mutex<()>>) -> Indexer {
+    let gate = gate.clone();
+    // Only a main part has this one.
+    small.indexer_ignoring(cache, PURGING, move |listed| {
+        while listed.name == "case 1" && gate.try_lock().is_err() {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        false
+    })
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restarted_indexer_looks_only_at_what_has_changed_unless_what_it_kept_is_damaged() {
     for large_from in [None, Some(0)] {
@@ -68,8 +80,8 @@ async fn a_restarted_indexer_looks_only_at_what_has_changed_unless_what_it_kept_
         check().await;
         let (mut indexer, names) = restart(&small, "cache").await;
         assert!(names.is_empty());
-        // This lets go of the recent part before the last.
-        indexer.update(Goal::Following).await.unwrap();
+        // It lets go of the recent part before the last, once the librarian has made no commit between two updates.
+        while indexer.update(Goal::Following).await.unwrap().is_some() {}
         drop(indexer);
         assert!(matches!(generations(&small.writer).await[..], [first, _] if first == main));
 
@@ -87,22 +99,12 @@ async fn a_restarted_indexer_looks_only_at_what_has_changed_unless_what_it_kept_
 async fn new_documents_are_published_while_purges_wait_for_a_main_part_and_the_second_does_not_delay_the_first() {
     for large_from in [None, Some(0)] {
         let (small, gate) = (Small::start_with(large_from).await, Arc::new(tokio::sync::Mutex::new(())));
-        let (shared, admin) = (gate.clone(), small.admins_client());
+        let admin = small.admins_client();
         drop(restart(&small, "cache").await);
         small.writer.delete(Name::new("case 2").unwrap()).await.unwrap();
         let first = admin.admin().overtake_indexers().await.unwrap();
         let closed = gate.lock().await;
-        let follower = |cache| {
-            let gate = shared.clone();
-            // Only a main part has this one.
-            small.indexer_ignoring(cache, PURGING, move |listed| {
-                while listed.name == "case 1" && gate.try_lock().is_err() {
-                    std::thread::sleep(Duration::from_millis(10));
-                }
-                false
-            })
-        };
-        let mut indexer = follower("cache");
+        let mut indexer = gated(&small, "cache", &gate);
         indexer.update(Goal::Following).await.unwrap();
         let job = generations(&admin).await[2];
         assert_eq!((job.blocks, search(&admin, "c2w5").await.page.total), (0, 0));
@@ -124,13 +126,52 @@ async fn new_documents_are_published_while_purges_wait_for_a_main_part_and_the_s
         assert_eq!(mains, [job.id].into());
         // What it owes outlasts a restart, although the last switch is then its own.
         drop(indexer);
-        let mut indexer = follower("cache");
+        let mut indexer = gated(&small, "cache", &gate);
         while !admin.steps().text_index().await.unwrap().is_made_since(second) {
             indexer.update(Goal::Following).await.unwrap();
             assert_eq!(small.found("eviction c2w5 c3w5").await, ["new"]);
             assert!(Instant::now() < deadline);
         }
         assert_eq!(fs::read_dir(small.user.path("cache/parts")).unwrap().count(), 2, "an earlier part is still kept");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_followers_with_one_main_part_one_gives_way_so_that_a_purge_ends() {
+    for (large_from, is_written_to) in [(None, true), (Some(0), false)] {
+        let (small, gate) = (Small::start_with(large_from).await, Arc::new(tokio::sync::Mutex::new(())));
+        let admin = small.admins_client();
+        let mut first = gated(&small, "first", &gate);
+        first.update(Goal::Following).await.unwrap();
+        let (mut second, _) = restart(&small, "second").await;
+        if is_written_to {
+            small.put("new".into(), "eviction").await;
+        }
+        let (overtaken, closed) = (admin.admin().overtake_indexers().await.unwrap(), gate.lock().await);
+        first.update(Goal::Following).await.unwrap();
+        let listed = generations(&admin).await;
+        assert_eq!(listed.last().unwrap().blocks, 0, "a main part is being made");
+        for _ in 0..3 {
+            second.update(Goal::Following).await.unwrap();
+            first.update(Goal::Following).await.unwrap();
+            assert!(generations(&admin).await.contains(listed.last().unwrap()), "it was begun again");
+        }
+
+        drop(closed);
+        let deadline = Instant::now() + PATIENCE;
+        while !admin.steps().text_index().await.unwrap().is_made_since(overtaken) {
+            first.update(Goal::Following).await.unwrap();
+            assert!(Instant::now() < deadline);
+        }
+        // Both build upon that one, and a write is no reason for another.
+        drop(second);
+        let (mut second, _) = restart(&small, "second").await;
+        small.put("late".into(), "tenancy").await;
+        first.update(Goal::Following).await.unwrap();
+        let listed = generations(&admin).await;
+        second.update(Goal::Following).await.unwrap();
+        assert!(generations(&admin).await == listed);
+        assert_eq!(small.found("tenancy").await, ["late"]);
     }
 }
 
