@@ -66,7 +66,7 @@ The comparison could be shared among threads. The catalog alone would still take
 | Rewriting only the blocks that have a document's words would take seconds | It would show which those are, and so confirm a guessed sentence. Rewriting a random eighth of the others too would not hide 30 runs |
 | All of the index is stored again, at 70 to 109 MB/s | 15 minutes need an index of under 63 to 98 GB, and no time for anything else |
 
-We timed the core of a sweep on the sorted sets of runs that can replace the filters (branch `archive/sweep-timing`): one thread, in memory, once, on a busy machine. The 538 texts are real, and the larger sets repeat them, which flatters both rows.
+We timed the core of a sweep on the sorted sets of runs that can replace the filters (tag `archive/sweep-timing`): one thread, in memory, once, on a busy machine. The 538 texts are real, and the larger sets repeat them, which flatters both rows.
 
 | Processor time for a text, µs | 538 texts | 4,304 | 17,216 |
 | --- | --- | --- | --- |

@@ -55,7 +55,7 @@ It needs no lease after its first call. A dropped row's lease is longer by the t
 
 ## What a review made within the project found
 
-- **That test of four starved readers cannot pass,** and fails on `ba761ac1` too. It asks for 26 s of work, and its tapped readers count no bytes, so nothing puts off their 20 s. It is on the branch `archive/starved-short-readers`.
+- **That test of four starved readers cannot pass,** and fails on `ba761ac1` too. It asks for 26 s of work, and its tapped readers count no bytes, so nothing puts off their 20 s. It is on the tag `archive/starved-short-readers`.
   We ran it once each with 2, 4 and 8 readers, and servers that take 50 to 400 ms a range. Of 98 reads, 49 ended before this change and 56 after it. With three relays it was 43 and 49.
 - **A kept query outlived a purge.** A read that began before it could bring the document minutes later, and its totals stayed in memory for as long as it was sent again. Now a purge that ends a lease drops all kept queries.
 - **Workers lost their shelf of long documents whenever over 32 pieces came at once,** and so at each step of filling it. Nothing kept the old shelf until the new one had arrived, so they unpacked all of it, and ranges went to the disk.

@@ -5,7 +5,7 @@
 Of [eight hard cases](../measurements/reviewing-frames-the-door-and-moves.md#the-hard-cases-on-real-processes), four had not been shown: twelve slow servers, a burst on thin links, a first read through a relay that trickles, and many readers without a relay.
 
 All figures are [the simulation's](../../testing/simulation/src/hard_cases.rs), of one run each: the real roles on a simulated clock, with 40 servers and three relays. A turn takes as long as 8 queries, or as its batch.
-Nothing else takes processor time, so these are **not measurements of machines.** Cells are median / p99 in ms. No read was refused unless it says so. The branch `archive/rules-of-patience` has the longer stories that gave them.
+Nothing else takes processor time, so these are **not measurements of machines.** Cells are median / p99 in ms. No read was refused unless it says so. The tag `archive/rules-of-patience` has the longer stories that gave them.
 
 ## Thin links after a burst: mended
 

@@ -20,8 +20,8 @@ Servers and workers were 40 ms from everybody else. All machines were virtual, a
 
 | | Build | Processors | For each share | Relays | Runs |
 | --- | --- | --- | --- | --- | --- |
-| First | `d0294f2f`, on `archive/ten-million-first` | Zen 5 | A server of 8 cores, and a worker of 8 | 80 × 2 cores | The peak, for 70 s |
-| Second | `2fda12d8`, on `archive/ten-million-second` | Zen 4 | A server of 8 cores that scans on 4, and two workers of 6 | 72 × 2 | Half of it for 36 s, and a light load for 24 s |
+| First | `d0294f2f`, tagged `archive/ten-million-first` | Zen 5 | A server of 8 cores, and a worker of 8 | 80 × 2 cores | The peak, for 70 s |
+| Second | `2fda12d8`, tagged `archive/ten-million-second` | Zen 4 | A server of 8 cores that scans on 4, and two workers of 6 | 72 × 2 | Half of it for 36 s, and a light load for 24 s |
 
 Either way 640 cores scanned. For the second we had asked twice, in the hope of Zen 5. **The six that it paused were the six slowest to load,** which flatters it. And the host took 0.7 to 1.3 cores from the median server.
 
