@@ -56,7 +56,7 @@ In that earlier run a price of 0.04 gave 347 / 593 at 5.5 MB, and 7 scan threads
 ## The three libraries, in turn with `4d0bcc67`
 
 `941bffd9` has those rules, [slabs](../decisions/scan-slabs.md), and a pause for decoding that no longer grows with the sums: 5 ms after the masks are off, where it was 8.5 to 24. It also has certified heads, rows and the new retries.
-It ran on a second cluster of the same layout. [The capacity guide](../../docs/capacity.md#the-wait-at-the-peak) has the waits on a caseworker's line. These are of the 38,000 reads a run beside the relays, with 6 paused, and are steadier.
+It ran on a second cluster of the same layout. The waits on a caseworker's line are in `bench/results/peak-941bffd9`. These are of the 38,000 reads a run beside the relays, with 6 paused, and are steadier.
 
 | Documents | `941bffd9` | MB | `4d0bcc67` | MB |
 | --- | --- | --- | --- | --- |
