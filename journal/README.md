@@ -8,26 +8,26 @@ Read [ARCHITECTURE.md](../ARCHITECTURE.md) first, since the entries use [its wor
 decision has changed says so in its first lines, and is marked † below. For the system as it is now, see [the protocol](../docs/protocol.md) and
 [the capacity guide](../docs/capacity.md).
 
-After the ten entries to begin with come the other [decisions](#decisions), the [measurements](#measurements) and [the entries' words](#words-that-the-entries-use). [The bugs](bugs/README.md) have a list of their own.
+After the entries to begin with come the other [decisions](#decisions), the [measurements](#measurements) and [the entries' words](#words-that-the-entries-use). [The bugs](bugs/README.md) have a list of their own, and so have [the changes that led to release 0.1](changes-until-4d0bcc67.md).
 
-## Ten entries that explain today's design
+## Entries that explain today's design
 
-Read them in this order. The first eight follow a retrieval, and the last three a write and what keeps it from being lost.
+Read them in this order. They follow a retrieval, and the last three a write and what keeps it from being lost.
 
 | Entry | The question that it answers |
 | --- | --- |
 | [scheme-and-layout](decisions/scheme-and-layout.md) † | Why this retrieval scheme? How is padding kept off the disks, and what does a missing name fetch? |
 | [sums](decisions/sums.md) | How does one scan decode from 32 servers, or from 37 in half the bytes, and who waits in an overload? |
 | [priced-spares](decisions/priced-spares.md) | Which servers does a relay ask, and when is a spare worth its bytes? |
+| [refusing-at-the-door](decisions/refusing-at-the-door.md) | How does a relay tell an overload from a burst, and answer or refuse within a second or so? |
 | [scan-planes](decisions/scan-planes.md) | How was the scan made about twice as fast, by multiplying in 24 bit planes? |
 | [packed-shard](decisions/packed-shard.md) | How is the shard held once, in the kernel's order, while writes land and queries name old snapshots? |
+| [regions](decisions/regions.md) | How does a plain read come to scan documents alone, in a library that is already stored? |
+| [one-schedule](decisions/one-schedule.md) | How do long reads, rebuilds and commits share a server with plain reads, and long reads a pass? |
 | [catalog](decisions/catalog.md) | How does a device find and verify one of 400,000 documents without asking about it, after a small download? |
 | [one-round-trip](decisions/one-round-trip.md) | How can the pin, the catalog and nearly all of the query be taken off the path from a click to the document? |
 | [two-halves](decisions/two-halves.md) † | How did 4 servers learn what was read by timing the reader, and what stops that now? |
 | [retries-without-a-deadline](decisions/retries-without-a-deadline.md) | When does a reader try another route, and when does it give up, without guessing why a read is slow? |
-| [split-views](decisions/split-views.md) | How are reads served while each relay misses other servers, and still refused when seven are down? |
-| [the-last-hard-cases](decisions/the-last-hard-cases.md) | What do slow servers, thin links and readers without a relay cost, and which rules of patience are needed? |
-| [trickles-and-overload](decisions/trickles-and-overload.md) | How does a reader tell a relay that trickles from its own slow line, and when does it stop hedging? |
 | [register-and-failover](decisions/register-and-failover.md) | How does a commit get one winner, with several librarians and no election? |
 | [provable-history](decisions/provable-history.md) | How does a device know that the library has not gone back, from one stored head and a Merkle proof? |
 | [cold-starts](decisions/cold-starts.md) | Why must servers that start all at once wait for a librarian? |
@@ -44,24 +44,26 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [wide-rows](decisions/wide-rows.md) | How is a document of 256 MiB fetched with one set of queries, while plain reads skip it? |
 | [look-ups](decisions/look-ups.md) | How does a device find a name among ten million, without holding any? |
 | [batched-look-ups](decisions/batched-look-ups.md) | Why did a look-up take three times its two round trips, and what does it cost a server? |
-| [search-without-a-listing](decisions/search-without-a-listing.md) | How is such a library searched, and why does its ranking miss the aim? |
-| [details-of-that-version](decisions/details-of-that-version.md) | How does a large library keep a replaced document from showing its old title? |
 | [sealed-documents](decisions/sealed-documents.md) | What is sealed, by whom, and what could servers still have guessed? |
 | [what-a-choice-of-collection-showed](decisions/what-a-choice-of-collection-showed.md) | How could a relay tell which collection a page had chosen? |
 | [rows](decisions/rows.md) | How do short documents share a seat, with no padding to scan and nothing for a relay to probe? |
 | [reading-from-28](decisions/reading-from-28.md) | How does a read complete when 6 servers return empty and 6 others go? |
 | [expiring-keys](decisions/expiring-keys.md) | How do sealing keys change every hour without a clock or a round trip, and should they withstand a quantum computer? |
 | [long-documents](decisions/long-documents.md) | How are documents compressed, and how is one of several slots fetched without showing its length? |
-| [the-version-last-opened](decisions/the-version-last-opened.md) | How does the page keep a clerk from replacing a colleague's work with an edit of an older copy, without telling what she opened? |
-| [one-typed-word](decisions/one-typed-word.md) | How is `§2254(d)(1)` or `post-conviction` matched as one word, on an index that has only its pieces? |
+
+### Searching
+
+| Entry | The question that it answers |
+| --- | --- |
+| [search](decisions/search.md) | How is a case found by its name, citation or docket number, on the reader's own device? |
+| [search-without-a-listing](decisions/search-without-a-listing.md) | How is such a library searched, and why does its ranking miss the aim? |
+| [details-of-that-version](decisions/details-of-that-version.md) | How does a large library keep a replaced document from showing its old title? |
 | [text-index](decisions/text-index.md) † | What is in the index's blocks, how well does it rank, and how does a device know which document a number means? |
 | [index-blocks](decisions/index-blocks.md) | Where does the index of the text lie, and how are 16 of its blocks fetched for less than one document costs? |
-| [following through purges](decisions/following-through-purges.md) | How are new documents found in seconds after a restart or during a purge, and what would a sweep take? |
-| [making-ten-million](decisions/making-ten-million.md) | How does each host make its share of a test library of ten million in minutes, and what in it is real? |
 | [hands](decisions/hands.md) † | How does a search get by with two passes over the index, and what did the design on paper forget? |
 | [lists-of-runs](decisions/lists-of-runs.md) | How are phrases found in a smaller index, with no further round and no copy of the texts in records? |
-| [regions](decisions/regions.md) | How does a plain read come to scan documents alone, in a library that is already stored? |
-| [search](decisions/search.md) | How is a case found by its name, citation or docket number, on the reader's own device? |
+| [following through purges](decisions/following-through-purges.md) | How are new documents found in seconds after a restart or during a purge, and what would a sweep take? |
+| [one-typed-word](decisions/one-typed-word.md) | How is `§2254(d)(1)` or `post-conviction` matched as one word, on an index that has only its pieces? |
 | [one-parser-of-citations](decisions/one-parser-of-citations.md) | Why does one parser read every citation, and which forms does it know? |
 | [readings-and-serials](decisions/readings-and-serials.md) | How is a phrase found across footnotes and page ends, and how does the index name a document? |
 | [telling-cases-apart](decisions/telling-cases-apart.md) | When is a citation of a namesake, and how are brackets, foreign letters and garbled lists read? |
@@ -76,13 +78,13 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [holding-a-snapshot](decisions/holding-a-snapshot.md) | How does an export finish while writes go on, and what must a purge take with it? |
 | [shard-format](decisions/shard-format.md) | Why does a server keep a file for each piece, and copy them all into huge pages? |
 | [healing](decisions/healing.md) † | How does a server that is late, empty or damaged catch up, and why does its disk not fill? |
-| [one-schedule](decisions/one-schedule.md) | How do long reads, rebuilds and commits share a server with plain reads, and long reads a pass? |
 | [long-documents-on-workers](decisions/long-documents-on-workers.md) | Where does a class of 15 GB lie, if 25 reads a second are to pass over it? |
 | [long-reads-at-scale](decisions/long-reads-at-scale.md) | How does a long read end when its class takes a server seconds or minutes to read? |
 | [peers-rebuild](decisions/peers-rebuild.md) | Why do its peers rebuild a wiped server's pieces? |
 | [rebuilding-once](decisions/rebuilding-once.md) | How do several wiped servers share each stripe's fetching, without talking to each other? |
 | [roster-and-credentials](decisions/roster-and-credentials.md) † | How do 40 operators set up a library, and change it while it runs, without sharing keys? |
 | [replacing-the-root-key](decisions/replacing-the-root-key.md) | How does a tenant get its library back from a thief of its key, and enrol 40 operators? |
+| [rosters-name-their-ancestors](decisions/rosters-name-their-ancestors.md) | How is an old copy of the tenant's folder kept from undoing a revocation? |
 | [revoking-a-librarian](decisions/revoking-a-librarian.md) † | How can a stolen key lose its force, when the newest head bears its signature? |
 | [epochs](decisions/epochs.md) | Who may say that writes are lost, and how does a device go on afterwards? |
 | [certified-heads](decisions/certified-heads.md) | Why do 32 servers certify a snapshot before a device remembers it? |
@@ -127,6 +129,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [page](decisions/page.md) † | How does a page show PDFs and search 400,000 names without loading anything on demand, and what can a relay still time? |
 | [pdfs-in-fixed-memory](decisions/pdfs-in-fixed-memory.md) | How is a PDF kept from ending the tab? |
 | [quoting](decisions/quoting.md) | How does Quote leave out heads and footnotes, and when does it name an opinion? |
+| [the-version-last-opened](decisions/the-version-last-opened.md) | How does the page keep a clerk from replacing a colleague's work with an edit of an older copy, without telling what she opened? |
 | [a-quicker-page](decisions/a-quicker-page.md) | Which work can a page at 400,000 names avoid on a visit and on a keystroke, and where did its memory go? |
 | [reading-with-links](decisions/reading-with-links.md) | When is a citation looked up, how do Back and reflowing work, who guesses details, and what did a day's research show? |
 | [timing-a-page](decisions/timing-a-page.md) | How did a relay see what a browser was drawing, and why does a page now talk only to its own host? |
@@ -154,7 +157,9 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [choosing-a-relay](decisions/choosing-a-relay.md) † | How does one slow relay not decide the slowest 1% of waits? |
 | [readers-leave-slow-relays](decisions/readers-leave-slow-relays.md) | What sets the p99 when there is no scan, and how does a starved relay shed its readers? |
 | [even-queues](decisions/even-queues.md) † | Why did a backlog stand at some relays with 6 servers down, and how did impatience feed itself? |
-| [refusing-at-the-door](decisions/refusing-at-the-door.md) | How does a relay tell an overload from a burst, and answer or refuse within a second or so? |
+| [split-views](decisions/split-views.md) | How are reads served while each relay misses other servers, and still refused when seven are down? |
+| [the-last-hard-cases](decisions/the-last-hard-cases.md) | What do slow servers, thin links and readers without a relay cost, and which rules of patience are needed? |
+| [trickles-and-overload](decisions/trickles-and-overload.md) | How does a reader tell a relay that trickles from its own slow line, and when does it stop hedging? |
 | [overload](decisions/overload.md) † | What happens when a library is offered more than it can do? |
 
 ### The code and its tests
@@ -167,6 +172,9 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [the-tenant-in-the-simulation](decisions/the-tenant-in-the-simulation.md) | How do the tenant's real commands run in the simulation? |
 | [trial-and-checkers](decisions/trial-and-checkers.md) † | How are real processes put under load and faults, and how is the record of a run judged? |
 | [fewer-limits](decisions/fewer-limits.md) | How did 173 time constants become 107, and which values moved? |
+| [making-ten-million](decisions/making-ten-million.md) | How does each host make its share of a test library of ten million in minutes, and what in it is real? |
+| [two-tiers-of-tests](decisions/two-tiers-of-tests.md) | Which tests gate a change, and how are they packed into 25 minutes? |
+| [cores-for-tests](decisions/cores-for-tests.md) | Why does each test library have cores of its own, and what keeps a run from 20 minutes? |
 
 ## Measurements
 
@@ -180,7 +188,7 @@ These are the entries of [`measurements/`](measurements). Their raw data is in [
 | [where-the-time-goes](measurements/where-the-time-goes.md) | The peak beside its limit: which phases and which machines hold a read up? |
 | [peak-on-three-libraries](measurements/peak-on-three-libraries.md) | At `4d0bcc67`: is the wait with 6 down only a matter of capacity? |
 | [the-peak-with-six-down](measurements/the-peak-with-six-down.md) | Which servers should a relay ask with 6 down? |
-| [ten-million-and-a-thousand](measurements/ten-million-and-a-thousand.md) | The latest runs on many machines: ten million documents, and a run with 414 workers whose results were lost |
+| [ten-million-and-a-thousand](measurements/ten-million-and-a-thousand.md) | Ten million documents without their index, and a run with 414 workers whose results were lost |
 | [one-machine-overloaded](measurements/one-machine-overloaded.md) | What does one machine answer with 6 down, and at three times its capacity? |
 | [three-versions](measurements/three-versions.md) | The peak at full size on a caseworker's line: the first version, the previous one and this one, in turn |
 | [many-connections](measurements/many-connections.md) | What do 3,750 open devices cost a relay, and how soon are they all back after a restart? |
@@ -207,8 +215,6 @@ Every review and audit here was made within the project, by someone who had not 
 | [a-long-search](measurements/a-long-search.md) | What did a hundred thousand further seeds find? |
 | [privacy-evidence](measurements/privacy-evidence.md) † | How is privacy tested, in the algebra and on the wire, and which leaks did that find? |
 | [checking-the-checkers](measurements/checking-the-checkers.md) | Would the tests notice a bug, and what had they been excusing? |
-| [two-tiers-of-tests](decisions/two-tiers-of-tests.md) | Which tests gate a change, and how are they packed into 25 minutes? |
-| [cores-for-tests](decisions/cores-for-tests.md) | Why does each test library have cores of its own, and what keeps a run from 20 minutes? |
 | [test-times](measurements/test-times.md) | Where do the tests' minutes go, and why did some fail now and then? |
 | [audit](measurements/audit.md) † | What did seven rounds of checking the promises from outside find? |
 | [verdicts-until-4d0bcc67](measurements/verdicts-until-4d0bcc67.md) | What was the last verdict on each of the 91 promises, and on what evidence? |
@@ -246,6 +252,7 @@ Every review and audit here was made within the project, by someone who had not 
 | Word | Meaning |
 | --- | --- |
 | promise 1 to 4 | [The README's four](../README.md#what-it-promises): privacy, exact bytes, retrievals with 6 servers down, and durable, visible uploads |
+| the brief | The first tenant's statement of what it needs. [The list of promises](../testing/audit/promises/list.md#the-brief) has its demands |
 | the peak | 600 retrievals and 10 writes a second, the load that the library is meant for |
 | p50, p99 | The median wait, and the wait that the slowest 1% exceed. "A refusal" in its place means that over 1% were refused. |
 | full, mixed | A generated library in which every document fills its slot, or one with sizes spread evenly up to that |
@@ -256,6 +263,7 @@ Every review and audit here was made within the project, by someone who had not 
 | sitting | A set of runs made together on the same machines. Figures from different sittings should not be compared. |
 | stolen time | Processor time that a virtual machine's host gave to others |
 | seed, story | A simulated run whose faults are drawn at random from a number, or one whose faults follow a script |
+| `4d0bcc67`, `28db192e`, `ff512f66` | The commits of releases 0.1, 0.2 and 0.3 |
 | `88e7430` | The commit at which a review found several leaks and outages, and after which much was redesigned. Entries often compare with it. |
 
 ## Former names

@@ -1,6 +1,6 @@
 # Three versions at full size
 
-`2b58c4e` is the first version, `8ac5056` the one before readers followed the library, and `482c121` this round's. We timed them alternately, three times each, on the same machines.
+`2b58c4e` is the first version, `8ac5056` the one before readers followed the library, and `482c121` the newest. We timed them alternately, three times each, on the same machines.
 
 **In short:** on a caseworker's line the median is now 0.39 s while healthy and about 0.6 s with 6 servers paused, where `8ac5056` has 0.69 and 0.95. Nothing is refused.
 **But with 6 paused the slowest 1% are no better off than with `8ac5056`: 1.5 s in two runs, and 2.8 s in the third.** The first version refuses over half of this load.
