@@ -40,6 +40,9 @@ pub enum Step {
     Found,
     /// It had a place in the scan.
     Placed,
+    /// One of a server's workers answered, after it had had the query for so long. Such a timeline has no ticket, but the
+    /// query's number at that server, and its shares are the workers' parts.
+    Worked { share: u8, micros: u32 },
     /// It had the sums, masked and ready to send.
     Summed,
 }

@@ -41,6 +41,7 @@ fn line(Timeline { ticket, steps, lasted, .. }: &Timeline, began: Duration) -> S
             Step::Answered { share } => write!(line, r#"{comma}["answered",{at},{share}]"#),
             Step::Refused { share } => write!(line, r#"{comma}["refused",{at},{share}]"#),
             Step::Enough { sum_bytes } => write!(line, r#"{comma}["enough",{at},{sum_bytes}]"#),
+            Step::Worked { share, micros } => write!(line, r#"{comma}["worked",{at},{share},{micros}]"#),
             Step::Found => write!(line, r#"{comma}["found",{at}]"#),
             Step::Placed => write!(line, r#"{comma}["placed",{at}]"#),
             Step::Summed => write!(line, r#"{comma}["summed",{at}]"#),

@@ -120,6 +120,8 @@ pub enum Coefficients {
 pub struct Summed {
     /// As in a [`Report`].
     pub turn: Duration,
+    /// How long it had this one.
+    pub took_micros: u32,
     /// End to end, the widest first.
     #[serde(deserialize_with = "shared")]
     pub sums: Bytes,

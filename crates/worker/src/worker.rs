@@ -152,10 +152,13 @@ impl Worker {
 
     async fn sum(&self, sum: Sum) -> Result<Summed, Refusal> {
         let Sum { query, scheme, widths, .. } = sum;
+        let arrived = Instant::now();
         let holding = self.holdings.lock().get(&sum.holding).cloned().ok_or(Refusal::Missing)?;
         require(scheme.lanes == holding.lanes && widths.iter().all(|width| width <= scheme.lanes))?;
         let turn = || holding.scan.of_documents().map(|scan| scan.expected_turn()).unwrap_or_default();
-        let summed = |lanes: &[u8]| Summed { turn: turn(), sums: scheme.sums(lanes, widths).into() };
+        let took_micros = || arrived.elapsed().as_micros().try_into().unwrap_or(u32::MAX);
+        let summed =
+            |lanes: &[u8]| Summed { turn: turn(), sums: scheme.sums(lanes, widths).into(), took_micros: took_micros() };
         let buffer = {
             let mut kept = holding.kept.lock();
             sum.finished.iter().for_each(|&query| kept.release(query));

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use lanternfold_net::trace::{Step, Trace};
 use lanternfold_protocol::timing::{CONNECT_LIMIT, QUERY_LIFETIME, QUICK_CALL, RETRY_PAUSE};
 use lanternfold_protocol::trust::encoding::{decode_sharing, encode};
 use lanternfold_protocol::{Refusal, offload};
@@ -25,6 +26,8 @@ use crate::messages::{Coefficients, Order, Sum, Summed};
 /// A burst of queries makes every worker late, and must not double itself. So each scan earns this much of a hedge.
 const HEDGES_FOR_A_SCAN: f64 = 0.1;
 const MOST_HEDGES_ON_CREDIT: f64 = 32.0;
+/// Each of these timelines is as long as a relay's, and every server has one. So they are this much rarer.
+const TRACES_APART: u64 = 16;
 
 struct Asking<P> {
     pool: Arc<Pool<P>>,
@@ -111,6 +114,9 @@ impl<P: Piece> FarLanes for Asking<P> {
         let (deadline, mut asked, mut calls) = (Instant::now() + QUERY_LIFETIME, Vec::new(), FuturesUnordered::new());
         // Workers that were lost long ago get a moment to show that they are back.
         let given_up_at = Instant::now() + CONNECT_LIMIT;
+        // Only a plain read's scan is traced, and no call for its further sums.
+        let is_traced = self.number.is_multiple_of(TRACES_APART) && !self.is_range() && self.scanned.lock().is_empty();
+        let mut trace = Trace::begin(if is_traced { (self.number / TRACES_APART) as u32 } else { 0 });
         while Instant::now() < deadline {
             let fed = self.pool.fed.notified();
             let now = Instant::now();
@@ -118,6 +124,7 @@ impl<P: Piece> FarLanes for Asking<P> {
             for holding in self.choose(&asked) {
                 let late_at = now + 2 * self.pace().lock().usual_wait + QUICK_CALL;
                 asked.push(Asked { holding: holding.clone(), reply: Reply::Due(late_at) });
+                trace.note(Step::Asked { share: holding.part.index, sums: widths.len() as u8 });
                 calls.push(self.ask(holding, widths));
             }
             // A commit's pieces are worth waiting for, but loading a whole part is not.
@@ -126,18 +133,24 @@ impl<P: Piece> FarLanes for Asking<P> {
             }
             let due = asked.iter().filter_map(|one| if let Reply::Due(at) = one.reply { Some(at) } else { None });
             let next = due.fold(if now < given_up_at { given_up_at } else { deadline }, Instant::min);
-            let (holding, sums) = tokio::select! {
+            let (holding, summed) = tokio::select! {
                 biased;
                 Some(reply) = calls.next() => reply,
                 () = fed => continue,
                 () = sleep_until(next) => continue,
             };
             asked.retain(|one| one.holding.id != holding.id);
-            asked.extend(sums.map(|sums| Asked { holding: holding.clone(), reply: Reply::Come(sums) }));
+            if let Some(Summed { sums, took_micros: micros, .. }) = summed {
+                trace.note(Step::Worked { share: holding.part.index, micros });
+                asked.push(Asked { holding: holding.clone(), reply: Reply::Come(sums) });
+            }
             if let Some(enough) = enough(&asked, holding.part.slices) {
                 let asking = self.clone();
                 match offload(move || asking.join(&enough, widths)).await {
-                    Ok(sums) => return Ok(sums),
+                    Ok(sums) => {
+                        trace.note(Step::Summed);
+                        return Ok(sums);
+                    }
                     Err(wrong) if wrong.is_empty() => {
                         return Err(Refusal::Unavailable("a server cannot check its workers' sums".into()));
                     }
@@ -231,7 +244,7 @@ impl<P: Piece> Asking<P> {
         free
     }
 
-    async fn ask(&self, holding: Arc<Holding>, widths: Widths) -> (Arc<Holding>, Option<Bytes>) {
+    async fn ask(&self, holding: Arc<Holding>, widths: Widths) -> (Arc<Holding>, Option<Summed>) {
         let machine = holding.machine.clone();
         let sum = Sum {
             holding: holding.id,
@@ -246,19 +259,19 @@ impl<P: Piece> Asking<P> {
         // A range takes ten times as long, which says nothing of the worker.
         let mut outstanding = (is_scan && !self.is_range()).then(|| Outstanding::begin(&machine));
         let reply = machine.link.call(encode(&Order::Sum(sum)).into()).await;
-        let Summed { turn, sums } = match reply.and_then(|reply| Ok(decode_sharing(&reply)?)) {
+        let summed: Summed = match reply.and_then(|reply| Ok(decode_sharing(&reply)?)) {
             Ok(summed) => summed,
             Err(why) => {
                 self.pool.note(&machine, Err(why));
                 return (holding, None);
             }
         };
-        if sums.len() != widths.len() * holding.part.width(self.pool.width) {
+        if summed.sums.len() != widths.len() * holding.part.width(self.pool.width) {
             self.pool.note_wrong(&holding);
             return (holding, None);
         }
         if !self.is_range() {
-            machine.state.lock().note_turn(turn);
+            machine.state.lock().note_turn(summed.turn);
         }
         if is_scan {
             outstanding.iter_mut().for_each(|scan| scan.has_ended = true);
@@ -267,7 +280,7 @@ impl<P: Piece> Asking<P> {
             *usual_wait = usual_wait.mul_f64(1.0 - WEIGHT) + since.elapsed().mul_f64(WEIGHT);
             *hedges = (*hedges - HEDGES_FOR_A_SCAN).max(0.0);
         }
-        (holding, Some(sums))
+        (holding, Some(summed))
     }
 
     fn has_scanned(&self, holding: &Arc<Holding>) -> bool {
