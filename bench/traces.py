@@ -26,7 +26,9 @@ KINDS = {
     "hands": "search, by hands",
     "blocks": "search, of blocks",
 }
-OTHER_KINDS = set(KINDS.values()) - {KINDS["documents"]}
+# One server's query among its workers, which then stand where servers do.
+AMONG_WORKERS = "among a server's workers"
+OTHER_KINDS = {*KINDS.values(), AMONG_WORKERS} - {KINDS["documents"]}
 
 
 class Served(NamedTuple):
@@ -45,13 +47,15 @@ def timelines(path: Path) -> Iterator[Row]:
 
 def read(paths: Iterable[Path], zero: float) -> tuple[list[Row], list[Row]]:
     """From one run's `trace-ROLE-INDEX.jsonl.xz`: its retrievals, and each server's scans of documents in each second."""
-    served, gatherings, placed = {}, [], []
+    served, gatherings, placed, rows = {}, [], [], []
     scans: dict[tuple[int, int], list[float]] = collections.defaultdict(list)
     for path in paths:
         _, role, index = path.name.partition(".")[0].split("-")
         for timeline in timelines(path):
             if role != "server":
                 gatherings.append(timeline)
+            elif any(step == "asked" for step, *_ in timeline["steps"]):
+                rows.append(among_workers(timeline, zero))
             elif "summed" in (at := {step: micros / 1e3 for step, micros in timeline["steps"]}):
                 query = Served(at.get("placed", 0), at["summed"] - at.get("placed", 0))
                 served[timeline["ticket"], int(index)] = query
@@ -61,7 +65,7 @@ def read(paths: Iterable[Path], zero: float) -> tuple[list[Row], list[Row]]:
     for ticket, share, began, scan in placed:
         if ticket not in others:
             scans[share, math.floor(began / 1e6 - zero)].append(scan)
-    rows = (retrieval(timeline, served, zero) for timeline in gatherings)
+    rows += [retrieval(timeline, served, zero) for timeline in gatherings]
     seconds = [
         {"share": share, "second": second, "queries": len(times), "scan": round(percentile(times, 50))}
         for (share, second), times in sorted(scans.items())
@@ -71,6 +75,19 @@ def read(paths: Iterable[Path], zero: float) -> tuple[list[Row], list[Row]]:
 
 def kind_of(timeline: Row) -> str:
     return next((KINDS[step] for step, *_ in timeline["steps"][:2] if step in KINDS), "")
+
+
+def among_workers(timeline: Row, zero: float) -> Row | None:
+    steps, served = [], {}
+    for step, at, *figures in timeline["steps"]:
+        if step == "worked":
+            part, micros = figures
+            served[timeline["ticket"], part] = Served(0, micros / 1e3)
+            steps.append(["answered", at, part])
+        else:
+            steps.append(["enough", at, 0] if step == "summed" else [step, at, *figures])
+    row = retrieval(timeline | {"steps": steps}, served, zero)
+    return row and row | {"kind": AMONG_WORKERS}
 
 
 def retrieval(timeline: Row, served: dict[tuple[int, int], Served], zero: float) -> Row | None:
