@@ -57,7 +57,6 @@ and [the old changelog](../changes-until-4d0bcc67.md) has the fixes as a user sa
 | 1585 | [A signature hid the name under it](bug-1585-a-signature-hid-a-name.md) | Partly fixed |
 | 1586 | [Numbers beside Hebrew and Arabic came in the wrong order](bug-1586-numbers-beside-hebrew-and-arabic.md) | Partly fixed |
 | 1587 | [`import` missed a joined table's heading, and stored its titles as texts](bug-1587-a-missed-heading-made-titles-texts.md) | Partly fixed |
-| 1600 | [`orText` with several slots failed its verification](bug-1600-or-text-with-several-slots.md) | Partly fixed |
 | 1601 | [One librarian on a slow line failed puts that the others could take](bug-1601-a-slow-librarian-failed-puts.md) | Open |
 | 1742 | [A restored folder could neither revoke nor remove a newcomer](bug-1742-a-restored-folder-could-not-revoke-a-newcomer.md) | Partly fixed |
 | 1744 | [An expired version stays whole in `data.before`](bug-1744-an-expired-version-stays-in-copies.md) | Open |
@@ -553,6 +552,7 @@ and [the old changelog](../changes-until-4d0bcc67.md) has the fixes as a user sa
 | 1582 | [`import` took `_id` for `id`](bug-1582-import-preferred-a-databases-own-id.md) | Fixed |
 | 1583 | [A date's day and month changed places](bug-1583-day-and-month-changed-places.md) | Fixed |
 | 1584 | [The first of several joined lists of details was skipped](bug-1584-the-first-of-joined-lists-was-skipped.md) | Fixed |
+| 1600 | [`orText` with several slots failed its verification](bug-1600-or-text-with-several-slots.md) | Fixed |
 | 1700 | [A damaged `keys-` file was deleted, and not fetched again](bug-1700-a-damaged-kept-roster-was-deleted.md) | Fixed |
 | 1701 | [A damaged `roster` file went unnoticed until the next start](bug-1701-a-damaged-roster-was-not-noticed.md) | Fixed |
 | 1702 | [Long puts that were turned down barred their writer's next for ten minutes](bug-1702-refused-long-puts-bar-the-next.md) | Fixed |

@@ -1,6 +1,6 @@
 """docs/lost-disks.md: without `--yes`, `give-up` "prints a line for each document in such a stripe". Most disks go back to before an import
 of more than 4,096 stripes. It names only a part, and states that number as the whole. `--yes` then also gives up documents that it never
-named. Small slots only make it quick: the brief's library has 16,667 stripes. control: the import has 500 stripes."""
+named. Small slots only make it quick: a library of 100 GB has 16,667 stripes. control: the import has 500 stripes."""
 
 import base64
 import json
