@@ -22,6 +22,8 @@ Four that claimed a load of a minute were credited with being that much quicker 
 Either way every read took a second round trip. So a promise now counts for at most twice the time taken, and a toll for at most four waits. The figures below are from before these two bounds.
 Servers are still ranked without their tolls, so a liar just behind the best 32 can make those behind it too dear to ask. That costs bytes.
 
+Searches, ranges and servers that send much have since been given [a surcharge](places-for-each-kind.md#bytes).
+
 ## What was compared
 
 On 40 eight-core Zen 4 servers, 40 ms from 32 two-core relays, with 400,000 full documents and readers beside the relays. The hosts were crowded: the slowest six machines took three to four times as long as the quickest under load,

@@ -7,14 +7,29 @@ mod fleet;
 #[path = "../tests/scripted/mod.rs"]
 mod scripted;
 
-use fleet::{Figures, SMALL, Scene, stuttering, thin_links};
+use fleet::{Figures, SMALL, Scene, half_a_link, stuttering, thin_links};
+use lanternfold_protocol::queries::Span;
 
-const SCENES: [(&str, Scene); 10] = [
+const FULL: Scene = Scene {
+    relays: 72,
+    shape: half_a_link,
+    passes: [60.0, 70.0, 82.0, 96.0, 112.0, 128.0, 144.0, 160.0, 176.0],
+    ..Scene::PEAK
+};
+/// The sets of 60 searches a second.
+const SETS: Scene =
+    Scene { rate: 360.0, passes: [170.0, 200.0, 230.0, 260.0, 290.0, 320.0, 350.0, 380.0, 410.0], ..FULL };
+
+const SCENES: [(&str, Scene); 14] = [
     ("peak", Scene::PEAK),
     ("healthy", Scene { down: 0, ..Scene::PEAK }),
     ("alike", Scene { down: 0, shape: |_, _, _| {}, ..Scene::PEAK }),
     ("wide-relays", Scene { intake: 1e6, ..Scene::PEAK }),
     ("edge", Scene { rate: 750.0, ..Scene::PEAK }),
+    ("full-untold", FULL),
+    ("full", Scene { others_mb: Some(97.0), ..FULL }),
+    ("sets-as-plain", SETS),
+    ("sets", Scene { span: Span::Hands(0), others_mb: Some(118.0), ..SETS }),
     ("small", Scene { passes: SMALL, ..Scene::PEAK }),
     ("calm", Scene::CALM),
     ("thin", Scene { shape: thin_links, ..Scene::CALM }),

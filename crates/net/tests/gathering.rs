@@ -3,7 +3,7 @@
 mod fleet;
 mod scripted;
 
-use fleet::{Scene, stuttering, thin_links};
+use fleet::{Scene, half_a_link, stuttering, thin_links};
 
 const SEEDS: [u64; 2] = [1, 2];
 
@@ -58,5 +58,17 @@ fn with_six_down_servers_that_are_equally_slow_are_relieved_by_turns() {
         };
         let figures = scene.run(seed);
         assert!(figures.median_ms < 390.0 && figures.scans < 33.5, "seed {seed}: {figures:?}");
+    }
+}
+
+#[test]
+fn servers_that_send_much_are_asked_for_fewer_sums() {
+    let scene = Scene { relays: 8, rate: 100.0, seconds: 8.0, shape: half_a_link, ..Scene::PEAK };
+    for seed in SEEDS {
+        let [control, told] = [None, Some(150.0)].map(|others_mb| Scene { others_mb, ..scene }.run(seed));
+        assert!(
+            told.megabytes < 0.9 * control.megabytes && told.p99_ms < 1.5 * control.p99_ms,
+            "seed {seed}: {told:?}, {control:?}"
+        );
     }
 }

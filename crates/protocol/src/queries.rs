@@ -4,7 +4,7 @@ use bytes::Bytes;
 use lanternfold_scheme::{Pads, Query, QueryLengthError, Scheme, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Hands, Head, Manifest, Region, SnapshotId};
+use crate::catalog::{Hands, Head, Manifest, Region, SnapshotId, TextIndex};
 use crate::fresh;
 use crate::messages::Ask;
 use crate::ranges::Range;
@@ -114,6 +114,16 @@ impl Span {
             Self::Documents | Self::Range(_) => 1,
             Self::Blocks | Self::Hands(_) => Scheme::BLOCKS_IN_AN_ANSWER,
             Self::Directory(look_up) => 2 * look_up.documents(),
+        }
+    }
+
+    /// About how many sets of queries a reader sends together, and waits for the last of.
+    pub fn sets_at_once(self) -> usize {
+        match self {
+            Self::Documents | Self::Directory(_) => 1,
+            Self::Blocks => TextIndex::BLOCKS_IN_A_SEARCH / self.slots(),
+            Self::Hands(_) => Hands::SETS,
+            Self::Range(range) => range.class.slots(),
         }
     }
 

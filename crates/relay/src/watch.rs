@@ -1,10 +1,11 @@
-//! Keeping an eye on the servers: which are ready, which keys they offer, and how many queries they get.
+//! Keeping an eye on the servers: which are ready, which keys they offer, and how hard queries press on them.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::join_all;
+use lanternfold_protocol::burden::Burden;
 use lanternfold_protocol::catalog::Head;
 use lanternfold_protocol::messages::{GetStatus, State, Status};
 use lanternfold_protocol::timing::{QUERY_LIFETIME, RELAY_WATCH_PAUSE};
@@ -61,6 +62,8 @@ impl Relay {
     async fn look_at_servers(&self, members: &Members, before: &Ready) -> Ready {
         let statuses =
             join_all((0..members.servers.len()).map(|share| self.look_at(share, &members.servers[share]))).await;
+        let burdens = Vec::from_iter(statuses.iter().filter_map(|look| Some(look.ready.as_ref()?.burden)));
+        self.records.note_burden(Burden::common(&burdens, members.roster.scheme.fewest_answers()));
         let servers = members.servers.iter().zip(&statuses);
         let counter = |(peer, look): (&Arc<Peer>, &Look)| Some((peer.node.key, look.ready.as_ref()?.retrievals));
         let counters = Vec::from_iter(servers.clone().filter_map(counter));

@@ -43,7 +43,7 @@ fn block(id: GenerationId, number: u32) -> Vec<u8> {
 }
 
 /// Switches to an index of one generation, with so many dealt blocks.
-async fn deal(indexer: &Client, dealt: u32) -> TextIndex {
+pub async fn deal(indexer: &Client, dealt: u32) -> TextIndex {
     let (admin, fresh) = (indexer.admin(), || WriteId(dice::array()));
     let id = GenerationId::of_write(indexer.refresh().await.unwrap(), fresh());
     for numbers in [0..RECORDS, RECORDS..RECORDS + dealt] {
@@ -54,7 +54,7 @@ async fn deal(indexer: &Client, dealt: u32) -> TextIndex {
     admin.switch_text_index(fresh(), &old, Bytes::from_static(&[0]), vec![generation]).await.unwrap()
 }
 
-async fn fetch(reader: &Client, numbers: &[u32], by_hands: bool) -> Result<Vec<bool>, Error> {
+pub async fn fetch(reader: &Client, numbers: &[u32], by_hands: bool) -> Result<Vec<bool>, Error> {
     let index = reader.steps().text_index().await?;
     let asked = Vec::from_iter(numbers.iter().map(|&block| BlockNumber { generation: 0, block }));
     let blocks = reader.steps().get_round(&index, Round::usual(index.switched, by_hands), &asked).await?;

@@ -239,7 +239,7 @@ impl Library {
                 let schedule = KeySchedule { period: self.shape.key_period, wall_clock };
                 let scanner =
                     RegionScan::new(&Scanner::new(0), self.shape.scheme.lanes, self.shape.scheme.answer_bytes());
-                let scan = Arc::new(Timed { machine: machine.clone(), scanner, batch: Arc::default() });
+                let scan = Arc::new(Timed::new(machine.clone(), scanner));
                 let crew = Some(machine.state.lock().crew.clone()).filter(|_| self.shape.has_workers);
                 let pool = crew.map(|crew| Pool::new(scan.clone(), &self.shape.scheme, Arc::new(dialer), crew));
                 machine.state.lock().pool = pool.clone();

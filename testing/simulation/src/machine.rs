@@ -74,6 +74,8 @@ pub struct State {
     pub calls: CallCount,
     /// What each query adds to a turn of its scan. It is zero unless a story needs a library that can be overloaded.
     pub time_for_a_query: Duration,
+    /// The same for a set of a search or a range, which have a scan of their own.
+    pub time_for_a_set: Duration,
     pub reply_bytes_received: u64,
     /// Every request and reply that has reached it, if a test wants those.
     pub recording: Option<Vec<bytes::Bytes>>,

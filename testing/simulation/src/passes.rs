@@ -28,7 +28,7 @@ const SECOND: Duration = Duration::from_secs(1);
 type Calls = Arc<Mutex<Vec<(Duration, String, &'static str, usize)>>>;
 
 /// So many documents of 4 slots, of which each adds a piece to the first stripe's ranges.
-async fn fill(load: &Load, documents: usize) {
+pub async fn fill(load: &Load, documents: usize) {
     let writer = &load.person(Role::Writer).client;
     let puts = futures::stream::iter(0..documents).map(async |nth| put(writer, &format!("filler-{nth}"), 4).await);
     puts.buffer_unordered(40).count().await;

@@ -13,32 +13,55 @@ const CHEAP_BATCH: usize = 8;
 /// How often a query looks at how many others share the scan.
 const STEP: Duration = Duration::from_millis(20);
 
-/// The real scan, slowed to its machine's `time_for_a_query`.
+/// The real scan, slowed to its machine's `time_for_a_query` and `time_for_a_set`.
 pub struct Timed<P> {
-    pub machine: Arc<Machine>,
-    pub scanner: RegionScan<P>,
-    /// Each query on the scan holds a copy.
-    pub batch: Arc<()>,
+    machine: Arc<Machine>,
+    scanner: RegionScan<P>,
+    queries: Batch,
+    sets: Batch,
+}
+
+/// Each query on a scan holds a copy.
+#[derive(Clone, Default)]
+struct Batch(Arc<()>);
+
+impl<P> Timed<P> {
+    pub fn new(machine: Arc<Machine>, scanner: RegionScan<P>) -> Self {
+        Self { machine, scanner, queries: Batch::default(), sets: Batch::default() }
+    }
+}
+
+impl Batch {
+    fn turn(&self, for_each: Duration) -> Duration {
+        for_each * (Arc::strong_count(&self.0) - 1).max(CHEAP_BATCH) as u32
+    }
+
+    async fn go_round(self, for_each: impl Fn() -> Duration) {
+        let mut left = 1.0;
+        while left > 1e-6 && !for_each().is_zero() {
+            let turn = self.turn(for_each());
+            let step = STEP.min(turn.mul_f64(left));
+            sleep(step).await;
+            left -= step.div_duration_f64(turn);
+        }
+    }
 }
 
 #[async_trait::async_trait]
 impl<P: Scannable> Scan<P> for Timed<P> {
     async fn answer_into(&self, view: Arc<View<P>>, coefficients: Vec<Vec<u8>>, buffer: Vec<u8>) -> Vec<u8> {
-        let (_in_batch, mut left) = (self.batch.clone(), 1.0);
-        while left > 1e-6 && !self.expected_turn().is_zero() {
-            let turn = self.expected_turn();
-            let step = STEP.min(turn.mul_f64(left));
-            sleep(step).await;
-            left -= step.div_duration_f64(turn);
-        }
+        self.queries.clone().go_round(|| self.machine.state.lock().time_for_a_query).await;
         let mut lanes = self.scanner.answer_into(view, coefficients, buffer).await;
         lanes[0] ^= u8::from(self.machine.state.lock().scans_wrongly);
         lanes
     }
 
+    async fn before_other_scans(&self) {
+        self.sets.clone().go_round(|| self.machine.state.lock().time_for_a_set).await;
+    }
+
     fn expected_turn(&self) -> Duration {
-        let batch = Arc::strong_count(&self.batch) - 1;
-        self.machine.state.lock().time_for_a_query * batch.max(CHEAP_BATCH) as u32
+        self.queries.turn(self.machine.state.lock().time_for_a_query)
     }
 
     fn prepare(&self, view: Arc<View<P>>) {

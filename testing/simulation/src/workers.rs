@@ -131,11 +131,7 @@ fn mend(library: &Arc<Library>, worker: &Arc<Machine>) {
 pub async fn run_worker(process: Arc<Process>, server: PublicKey) {
     let machine = process.machine.clone();
     let open = move |lanes, width, _| -> Arc<dyn Scan<_>> {
-        Arc::new(Timed {
-            machine: machine.clone(),
-            scanner: RegionScan::new(&Scanner::new(0), lanes, width),
-            batch: Arc::default(),
-        })
+        Arc::new(Timed::new(machine.clone(), RegionScan::new(&Scanner::new(0), lanes, width)))
     };
     let memory_bytes = process.machine.state.lock().memory_kib.map(|kib| kib << 10);
     let worker = Worker::new(server, memory_bytes, Scanner::new(0), Box::new(open));

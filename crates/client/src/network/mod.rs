@@ -47,6 +47,7 @@ mod unheld;
 mod unsent;
 mod upkeep;
 mod uploads;
+mod waves;
 mod writer;
 
 pub use half::NetworkHalf;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
+use lanternfold_protocol::burden::Kind;
 use lanternfold_protocol::catalog::Class;
 use lanternfold_protocol::fresh;
 use lanternfold_protocol::messages::{Park, ParkingId, Queries};
@@ -29,6 +30,7 @@ use super::retries::{LONGEST_DOWNLOAD, Phase};
 use super::retrieval::Snapshot;
 use super::route::Route;
 use super::transfers::Transfer;
+use super::waves::{is_turned_away, until_all_have_come};
 use crate::handover::{Aim, Aimer, Finding, Order, Replies, Spooled};
 use crate::put_by::PutBy;
 use crate::scratch::Scratch;
@@ -47,6 +49,8 @@ struct Ranges<'a> {
     snapshot: &'a Snapshot,
     finding: Finding,
     first: Range,
+    /// If the ranges wait for one pass, which fewer at a time would only repeat: when they were first asked for.
+    sharing_since: Option<Instant>,
     /// Of the present stretch.
     missing: Mutex<BTreeSet<u16>>,
     /// The queries that ended the last stretch.
@@ -114,6 +118,7 @@ impl NetworkHalf {
             snapshot,
             finding,
             first,
+            sharing_since: (Kind::of(Span::Range(first)) == Kind::ShortRange).then(Instant::now),
             missing,
             proven,
             has_expired,
@@ -138,7 +143,9 @@ impl NetworkHalf {
                     Err(Error::Refused(_)) if ranges.has_expired.load(Relaxed) => return Ok(false),
                     // Its own hedges may have been the overload. The cap stays as it is.
                     Err(Error::Refused(Cause::Overload))
-                        if missing() < lacked && failover.time_left() > QUERY_LIFETIME =>
+                        if missing() < lacked
+                            && failover.time_left() > QUERY_LIFETIME
+                            && ranges.sharing_since.is_none() =>
                     {
                         next = Some(failover.sequel())
                     }
@@ -235,9 +242,22 @@ impl Ranges<'_> {
         Ok(Set { route: attempt.route.clone(), number, queries, id, is_parked, is_kept: false.into(), _room })
     }
 
-    /// Busy servers give ranges only a share of their time, and the readers decide how many wait for that. So a range that is
+    async fn fetch_all(&self, attempt: &Attempt<'_>, set: &Set, numbers: BTreeSet<u16>) -> Result<(), Refusal> {
+        let since = self.sharing_since.unwrap_or_else(Instant::now);
+        until_all_have_come(numbers, since, |numbers| self.fetch_wave(attempt, set, numbers)).await
+    }
+
+    /// Returns those that are left for another wave, which only ranges that share a pass are.
+    ///
+    /// Busy servers give other ranges only a share of their time, and the readers decide how many wait for that. So one that is
     /// turned away narrows the window to one, and each that comes quickly widens it again.
-    async fn fetch_all(&self, attempt: &Attempt<'_>, set: &Set, mut numbers: BTreeSet<u16>) -> Result<(), Refusal> {
+    async fn fetch_wave(
+        &self,
+        attempt: &Attempt<'_>,
+        set: &Set,
+        mut numbers: BTreeSet<u16>,
+    ) -> Result<BTreeSet<u16>, Refusal> {
+        let mut left = BTreeSet::new();
         let (mut running, mut refusals) = (FuturesUnordered::new(), BTreeMap::<u16, u8>::new());
         let fetch = async |number, asked: Arc<Instant>, is_again| {
             if is_again {
@@ -252,13 +272,14 @@ impl Ranges<'_> {
             {
                 running.push(fetch(number, asked, refusals.contains_key(&number)));
             }
-            let Some((number, outcome, took)) = running.next().await else { return Ok(()) };
+            let Some((number, outcome, took)) = running.next().await else { return Ok(left) };
             match outcome {
                 Ok(true) if took < self.quick => {
                     self.window.store(self.widest.min(self.window.load(Relaxed) + 1), Relaxed)
                 }
                 Ok(_) => {}
-                Err(refusal @ (Refusal::Busy | Refusal::TimedOut)) => {
+                Err(refusal) if is_turned_away(&refusal) && self.sharing_since.is_some() => _ = left.insert(number),
+                Err(refusal) if is_turned_away(&refusal) => {
                     self.window.store(1, Relaxed);
                     let refused = refusals.entry(number).or_default();
                     *refused += 1;

@@ -2,6 +2,7 @@
 //!
 //! All of it follows from refusals and from the clock. This half never learns which blocks are empty.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
@@ -12,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::failover::Attempt;
+use super::waves::{is_turned_away, until_all_have_come};
 
 /// Has `fetch` bring the replies to so many sets of queries, and returns them in order. `rate` is the credential's.
 pub async fn fetch_all<T, F>(
@@ -23,8 +25,8 @@ pub async fn fetch_all<T, F>(
 where
     F: Future<Output = Result<T, Refusal>>,
 {
-    let started = Instant::now();
-    // A slot that is turned away is asked for again, so that the others' scans are not wasted. From then on slots go
+    let (started, slots) = (Instant::now(), &Mutex::new(BTreeMap::new()));
+    // A slot that is over the rate is asked for again, so that the others' scans are not wasted. From then on slots go
     // a little slower than the rate, so that every server has room at once although each counts for itself.
     let gap = Duration::from_secs_f64(1.1 / f64::from(rate.max(1))).max(RETRY_PAUSE);
     let (last_came, next_turn, fetch) = (&Mutex::new(started), &Mutex::new(None::<Instant>), &fetch);
@@ -40,20 +42,25 @@ where
             }
             let asked = Instant::now();
             match fetch(part).await {
-                Err(Refusal::Throttled | Refusal::Busy) if last_came.lock().elapsed() < ATTEMPT_LATE => {
+                Err(Refusal::Throttled) if last_came.lock().elapsed() < ATTEMPT_LATE => {
                     next_turn.lock().get_or_insert(Instant::now() + gap);
                 }
+                Err(refusal) if is_turned_away(&refusal) => return Ok(Some(part)),
                 Err(refusal) => return Err(refusal),
                 Ok(slot) => {
                     *last_came.lock() = Instant::now();
                     attempt.note_slot();
                     places.add_permits(usize::from(asked.elapsed() < ATTEMPT_LATE));
-                    return Ok((part, slot));
+                    slots.lock().insert(part, slot);
+                    return Ok(None);
                 }
             }
         }
     };
-    let mut slots: Vec<_> = futures::stream::iter(0..sets).map(persist).buffer_unordered(sets).try_collect().await?;
-    slots.sort_by_key(|&(part, _)| part);
-    Ok(slots.into_iter().map(|(_, slot)| slot).collect())
+    let wave = |parts: BTreeSet<usize>| async move {
+        let outcomes: Vec<_> = futures::stream::iter(parts).map(persist).buffer_unordered(sets).try_collect().await?;
+        Ok(outcomes.into_iter().flatten().collect())
+    };
+    until_all_have_come((0..sets).collect(), started, wave).await?;
+    Ok(std::mem::take(&mut *slots.lock()).into_values().collect())
 }

@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternfold_net::gather::{Breadth, Gathering, ServerRecords};
+use lanternfold_protocol::burden::Burden;
 use lanternfold_protocol::catalog::{Commit, Head, Manifest};
 use lanternfold_protocol::messages::{Answer, Ask, Call, GetStatus, GetSums, Load, Request, Status, Sum, Sums};
-use lanternfold_protocol::queries::Aimed;
-use lanternfold_protocol::timing::QUERY_LIFETIME;
+use lanternfold_protocol::queries::{Aimed, Span};
+use lanternfold_protocol::timing::{QUERY_LIFETIME, RELAY_WATCH_PAUSE};
 use lanternfold_protocol::trust::{Role, SigningKey};
 use lanternfold_protocol::{Health, Link, Refusal};
 use lanternfold_scheme::Widths;
@@ -46,6 +47,9 @@ pub struct Scene {
     /// Each relay's, in bytes a millisecond.
     pub intake: f64,
     pub passes: Passes,
+    pub span: Span,
+    /// If servers tell what they send, the megabytes a second that they add for other kinds of queries.
+    pub others_mb: Option<f64>,
     /// So many servers are silent throughout.
     pub down: usize,
     /// Makes a server of this share unlike the others.
@@ -69,6 +73,12 @@ pub fn uneven(server: &mut Server, _: usize, rng: &mut StdRng) {
     server.robbed = if rng.random_bool(0.25) { 0.6 } else { 0.03 };
 }
 
+/// As among ten million documents: a few machines take twice as long, and other kinds of queries leave half of each link.
+pub fn half_a_link(server: &mut Server, share: usize, rng: &mut StdRng) {
+    uneven(server, share, rng);
+    (server.slowness, server.link.rate) = (0.85 + rng.random::<f64>().powi(8), 103e3);
+}
+
 /// Seven links have twice the rate that two sums need, in a calm scene.
 pub fn thin_links(server: &mut Server, share: usize, _: &mut StdRng) {
     if (6..13).contains(&share) {
@@ -89,6 +99,8 @@ impl Scene {
         round_trip_ms: 40,
         intake: 230e3,
         passes: ZEN_5,
+        span: Span::Documents,
+        others_mb: None,
         down: 6,
         shape: uneven,
     };
@@ -120,6 +132,22 @@ impl Scene {
             Arc::new((members(&tenant, (0..40).map(line).collect()), ServerRecords::default()))
         }));
 
+        if let Some(others_mb) = self.others_mb {
+            let (world, relays) = (world.clone(), relays.clone());
+            tokio::spawn(async move {
+                let (mut before, mut own_mb) = (0.0, 0.0);
+                loop {
+                    sleep(RELAY_WATCH_PAUSE).await;
+                    let sent = world.lock().used()[0] / 1e6 / (40 - self.down) as f64;
+                    own_mb += ((sent - std::mem::replace(&mut before, sent)) / RELAY_WATCH_PAUSE.as_secs_f64()
+                        - own_mb)
+                        / 4.0;
+                    let burden = Burden { sending_mb: (others_mb + own_mb) as u16, ..Burden::default() };
+                    relays.iter().for_each(|relay| relay.1.note_burden(burden));
+                }
+            });
+        }
+
         let (mut at, mut retrievals, mut before) = (0.0, Vec::new(), None);
         while at < WARM_UP + self.seconds {
             // The load rises in the first seconds, as a relay's queue would make it.
@@ -127,7 +155,7 @@ impl Scene {
             sleep_until(began + Duration::from_secs_f64(at)).await;
             let relay = relays[rng.random_range(0..self.relays)].clone();
             let retrieval = tokio::spawn(async move {
-                let (sealed, span, axes) = (vec![Bytes::new(); 40], Default::default(), Default::default());
+                let (sealed, span, axes) = (vec![Bytes::new(); 40], self.span, Default::default());
                 let (queries, started) = (Aimed { head, sealed, aim: Bytes::new(), span, axes }, Instant::now());
                 let mut gathering = Gathering::new(&relay.0, &relay.1, Breadth::Fitted, &queries, 1);
                 let Ok(Ok(gathered)) = timeout(QUERY_LIFETIME, gathering.enough()).await else { return f64::INFINITY };

@@ -196,6 +196,10 @@ impl Index {
 
     /// The index of the snapshot `pinned` alone, without that of the text. `None` as for [`Self::find`].
     pub fn at(&self, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
+        Ok(self.without_wide_rows_at(pinned)?.map(|rest| Self { wide: self.wide.at(pinned.number), ..rest }))
+    }
+
+    fn without_wide_rows_at(&self, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
         let Some((first, count)) = self.way_back(pinned)? else { return Ok(None) };
         let mut keys = self.keys.clone();
         for step in self.steps.range(first..).rev() {
@@ -208,7 +212,6 @@ impl Index {
             keys,
             stripes: self.stripes_before(first, count),
             numbering: self.numbering_before(first),
-            wide: self.wide.at(pinned.number),
             guide: self.guide_before(first),
             empty: self.empty.clone(),
             ..Self::default()

@@ -37,6 +37,27 @@ impl Keys {
         found
     }
 
+    /// The same for several. Blocks have consecutive keys in consecutive slots, so it tests each such run as a whole. Where the
+    /// runs begin and end is public, and it branches on nothing else.
+    pub fn find_all<const N: usize>(&self, keys: [u64; N]) -> [u32; N] {
+        let mut found = [0; N];
+        let mut test = |(slot, first, count): (u32, u64, u32)| {
+            for (found, key) in found.iter_mut().zip(keys) {
+                let nth = key.wrapping_sub(first).rotate_right(1);
+                *found |= Mask::of(nth < count.into()).word((slot + 1).wrapping_add(nth as u32), 0);
+            }
+        };
+        let last = self.iter().fold((0, 0, 0), |run @ (first_slot, first, count): (u32, u64, u32), (slot, key)| {
+            if (slot, key) == (first_slot + count, first.wrapping_add(2 * u64::from(count))) {
+                return (first_slot, first, count + 1);
+            }
+            test(run);
+            (slot, key, 1)
+        });
+        test(last);
+        found
+    }
+
     pub fn in_slot(&self, slot: u32) -> &[u64] {
         self.buckets.get((slot / BUCKET) as usize).map_or(&[], |bucket| &bucket.keys[bucket.range_of(slot)])
     }
@@ -126,5 +147,31 @@ impl Bucket {
     fn range_of(&self, slot: u32) -> Range<usize> {
         let own = slot as u8;
         self.slots.partition_point(|&other| other < own)..self.slots.partition_point(|&other| other <= own)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn several_keys_are_found_where_each_is_by_itself() {
+        for seed in 0..200 {
+            let (mut rng, mut all) = (StdRng::seed_from_u64(seed), Vec::new());
+            // Runs overlap, have gaps, and go round the end of the keys.
+            for run in 0..rng.random_range(0..6) {
+                let first = if run == 0 { u64::MAX - 40 } else { rng.random::<u64>() | 1 };
+                let (slot, count) = (rng.random_range(0..1500), rng.random_range(1..600));
+                all.extend((0..count).map(|nth| (slot + nth, first.wrapping_add(2 * u64::from(nth)))));
+            }
+            let keys = Keys::from_iter(all.iter().copied().filter(|_| rng.random_range(0..50) > 0));
+            for &(_, key) in all.iter().step_by(23).chain(all.last()) {
+                let wanted = [key.wrapping_sub(2), key, key.wrapping_add(2)];
+                assert_eq!(keys.find_all(wanted), wanted.map(|key| keys.find(key)), "seed {seed}");
+            }
+        }
     }
 }

@@ -8,7 +8,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Hands;
 use crate::catalog::select::Mask;
 use crate::trust::encoding::at_most;
 
@@ -80,12 +79,6 @@ impl Numbering {
         let mut regions = Region::ALL.map(places).into();
         Region::trim(&mut regions);
         Self { regions }
-    }
-
-    /// That of an index whose stripes are those of both regions of blocks, the dealt ones first.
-    pub(super) fn of_hands(Hands { dealt, common }: Hands) -> Self {
-        let (dealt, all) = (dealt as u32, (dealt + common) as u32);
-        Self { regions: [0..all, dealt..all, 0..dealt].map(|stripes| stripes.map(Some).collect()).into() }
     }
 
     /// The stripe at each place of a region. A free place counts as an empty stripe.

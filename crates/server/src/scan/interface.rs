@@ -25,6 +25,9 @@ pub trait Scan<P>: Send + Sync {
         None
     }
 
+    /// Comes before each scan of blocks or wide rows, which do not go through this trait. The simulation gives them their time here.
+    async fn before_other_scans(&self) {}
+
     /// Whether a machine that cannot be told may still hold pieces which the server has dropped.
     fn has_copies_out_of_reach(&self) -> bool {
         false

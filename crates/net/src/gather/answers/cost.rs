@@ -1,6 +1,12 @@
 //! What a way of asking costs, all in seconds of waiting: the retrieval's own wait, what its queries add to the waits of
 //! other retrievals, and its bytes at the tenant's price. journal/decisions/priced-spares.md has the figures behind it.
+//!
+//! Sums bear a *surcharge* where one wait is bought many times over, as for each set of a search, and where the servers send much
+//! already. It is also due on those that a second round trip would fetch.
 
+use std::time::Duration;
+
+use lanternfold_protocol::timing::LARGE_CALL;
 use serde::{Deserialize, Serialize};
 
 use crate::gather::forecast::{Forecast, LEAST_SPREAD};
@@ -13,6 +19,8 @@ const SCANS_IN_A_SUM: f32 = 0.02;
 const LEAST_FOR_A_SCAN: f32 = 0.0012;
 /// When a sum takes so long on a link, it costs other retrievals as much time as its own.
 const A_FULL_LINK: f32 = 0.005;
+/// When the servers each send so many megabytes a second, which is a gigabit, sums cost twice as much. That goes by this power.
+const A_BUSY_SERVER: (f32, i32) = (120.0, 6);
 /// The chance of a wait is worked out at so many times, each further from the last by this factor.
 const STEPS: (usize, f32) = (32, 1.2);
 
@@ -21,6 +29,14 @@ const STEPS: (usize, f32) = (32, 1.2);
 #[serde(try_from = "f64", into = "f64")]
 pub struct TrafficPrice(f64);
 
+/// What sums cost for one set of queries.
+#[derive(Clone, Copy, Default)]
+pub struct Price {
+    tenants: TrafficPrice,
+    /// The surcharge, as a multiple of that.
+    markup: f32,
+}
+
 /// The servers that may be asked, the best first.
 pub struct Market {
     servers: Vec<Forecast>,
@@ -28,6 +44,16 @@ pub struct Market {
     tolls: Vec<f32>,
     /// For one sum from one server.
     sum: f32,
+    fewest: usize,
+    /// For one sum from each of the fewest.
+    surcharge: f32,
+}
+
+impl Price {
+    /// For one of so many `sets` that a reader waits for together, while the servers are each sending so much.
+    pub fn new(tenants: TrafficPrice, sets: usize, sending_mb: u16) -> Self {
+        Self { tenants, markup: (sets - 1) as f32 + (f32::from(sending_mb) / A_BUSY_SERVER.0).powi(A_BUSY_SERVER.1) }
+    }
 }
 
 impl Default for TrafficPrice {
@@ -52,7 +78,7 @@ impl From<TrafficPrice> for f64 {
 
 impl Market {
     /// There are more `servers` than the `fewest` that decode, and so many may be `liars`.
-    pub fn new(mut servers: Vec<Forecast>, fewest: usize, liars: usize, price: TrafficPrice) -> Self {
+    pub fn new(mut servers: Vec<Forecast>, fewest: usize, liars: usize, price: Price) -> Self {
         // A server has had too few answers for a rare stall to show, so half of its spread is the others'.
         let usual = servers[..fewest].iter().map(|it| it.spread).sum::<f32>() / fewest as f32;
         servers.iter_mut().for_each(|it| it.spread = it.spread.midpoint(usual).max(LEAST_SPREAD));
@@ -63,8 +89,36 @@ impl Market {
         // the longer that queue is. Liars can make their own links look full.
         let mut each_sum = Vec::from_iter(servers[..fewest].iter().map(|it| it.each_sum));
         let jam = each_sum.select_nth_unstable_by(fewest - 1 - liars, f32::total_cmp).1.powi(2) / A_FULL_LINK;
-        let sum = (price.0 as f32 * servers[fewest / 2].wait + LEAST_FOR_A_SUM + jam) / fewest as f32;
-        Self { servers, tolls, sum }
+        let wait = servers[fewest / 2].wait;
+        let usual = price.tenants.0 as f32 * wait;
+        // No late answer is waited for any longer, so a higher one would only put the sums off to a second round trip.
+        let surcharge = (price.markup * usual).min(wait).min(LARGE_CALL.as_secs_f32());
+        Self { servers, tolls, sum: (usual + LEAST_FOR_A_SUM + jam) / fewest as f32, fewest, surcharge }
+    }
+
+    /// How much longer a late answer is worth waiting for, before further sums are bought.
+    pub fn slack(&self) -> Duration {
+        Duration::from_secs_f32(self.surcharge)
+    }
+
+    /// For each number of the best servers from `needed` on, the surcharge on all that they are likely to send. Each is asked for
+    /// `sums`, and if only so many have answered when the rest are `late`, it has sent `in_all` by the end.
+    pub fn surcharges(&self, needed: usize, sums: usize, late: Duration, in_all: impl Fn(usize) -> usize) -> Vec<f32> {
+        // The chance that just so many of the servers so far have answered.
+        let mut chances = vec![1.0];
+        let each = self.servers.iter().zip(1usize..).filter_map(|(server, asked)| {
+            let (is_out, mut one_fewer) = (server.is_out(sums, late.as_secs_f32()), 0.0);
+            chances.push(0.0);
+            for chance in &mut chances {
+                let new = *chance * is_out + one_fewer * (1.0 - is_out);
+                // As below, tinier chances would be slow to work with.
+                (*chance, one_fewer) = (if new < 1e-9 { 0.0 } else { new }, *chance);
+            }
+            let sent =
+                || chances.iter().zip(0..).map(|(chance, answered)| chance * in_all(answered) as f32).sum::<f32>();
+            (asked >= needed).then(|| self.surcharge / self.fewest as f32 * asked as f32 * sent())
+        });
+        each.collect()
     }
 
     /// For each number of the best servers from `needed` on, the cost of asking them for `sums` and waiting for `needed`.
@@ -132,7 +186,7 @@ mod tests {
             };
             let mut servers = Vec::from_iter((0..34 + seed % 7).map(&mut forecast));
             servers.sort_by(|one, other| one.rank().total_cmp(&other.rank()));
-            let (market, needed) = (Market::new(servers, 32, 4, TrafficPrice::default()), 32 + seed as usize % 3);
+            let (market, needed) = (Market::new(servers, 32, 4, Price::default()), 32 + seed as usize % 3);
             for (asked, worked_out) in (needed..).zip(market.waits(needed, 3)) {
                 let mut waits = Vec::from_iter((0..DRAWS).map(|_| {
                     let answer = |it: &Forecast| it.due(3) - it.spread * (1.0 / rng.random::<f32>() - 1.0).ln();

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
-use lanternfold_scheme::Scheme;
+use lanternfold_scheme::{Scheme, Slot};
 
 use super::{Bound, Index};
 use crate::catalog::seat::empty_digest;
-use crate::catalog::{Commit, Fork, Hands, Location, NameKey, Numbering, Placing, Region, SnapshotId, TextIndex};
+use crate::catalog::select::Mask;
+use crate::catalog::{
+    Commit, Fork, Hands, Location, NameKey, Numbering, Placing, Region, SnapshotId, TextIndex, Whereabouts,
+};
 
 impl Index {
     /// That of the snapshot `pinned`. `None` as for [`Self::find`].
@@ -19,16 +22,12 @@ impl Index {
     /// The index of the snapshot `pinned`, as if one region were all of the library and its places were the stripes' numbers.
     /// Nothing here is secret.
     pub fn of_region(&self, scheme: &Scheme, region: Region, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
-        Ok(self.at(pinned)?.map(|all| all.of_places(scheme, all.newest_numbering().of(region))))
+        Ok(self.without_wide_rows_at(pinned)?.map(|all| all.of_places(scheme, all.newest_numbering().of(region))))
     }
 
-    /// The same for both regions of blocks, in which to [find what each hand fetches](Self::find_for_hands).
-    pub fn of_hands(&self, scheme: &Scheme, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
-        Ok(self.at(pinned)?.map(|all| {
-            let places = [Region::Dealt, Region::Blocks].map(|region| all.newest_numbering().of(region).to_vec());
-            let numbering = Some(Numbering::of_hands(all.hands()).into());
-            Self { numbering, ..all.of_places(scheme, &places.concat()) }
-        }))
+    /// The index of the snapshot `pinned`, in which to [find what each hand fetches](Self::find_for_hands). It shares its keys.
+    pub fn of_hands(&self, pinned: SnapshotId) -> Result<Option<Self>, Fork> {
+        self.without_wide_rows_at(pinned)
     }
 
     /// The sizes of the regions of blocks at the newest snapshot.
@@ -41,12 +40,20 @@ impl Index {
     /// The first matter most. A hand that can fetch none of those that are left gets the empty stripe, and a number past theirs.
     /// It takes the same time for all names.
     pub fn find_for_hands(&self, scheme: &Scheme, wanted: &[NameKey; Hands::COUNT]) -> [(Location, u32); Hands::COUNT] {
-        let find = |name| self.find(scheme, name, self.id).ok().flatten().expect("it covers its own snapshot").location;
-        let (hands, mut found) = (self.hands(), wanted.each_ref().map(find));
-        let places = found.each_mut().map(|location| {
-            let (place, seat) = scheme.stripe_and_seat(location.slot);
-            location.slot = scheme.slot(hands.position(place as u32) as usize, seat);
-            place as u32
+        let (hands, numbering) = (self.hands(), self.newest_numbering());
+        let (slots, mut places) = (self.keys.find_all(wanted.map(|name| name.short())), [0; Hands::COUNT]);
+        let found: [Location; Hands::COUNT] = std::array::from_fn(|nth| {
+            let slot = slots[nth].wrapping_sub(1);
+            let (stripe, seat) = scheme.stripe_and_seat(Slot(slot));
+            let [dealt, common] =
+                [Region::Dealt, Region::Blocks].map(|region| numbering.place_of(region, stripe as u32));
+            places[nth] = Mask::of(dealt < hands.dealt as u32).word(dealt, hands.dealt as u32 + common);
+            // A name counts as absent unless its stripe has a place in one of the two.
+            let is_there = Mask::of(places[nth] < (hands.dealt + hands.common) as u32);
+            let whereabouts = Whereabouts { slot: is_there.word(slot, u32::MAX), ..Whereabouts::NOWHERE };
+            let found = self.find_by(scheme, &wanted[nth], whereabouts, self.id).ok().flatten();
+            let slot = scheme.slot(hands.position(places[nth]) as usize, is_there.word(seat as u32, 0) as usize);
+            Location { slot, ..found.expect("it covers its own snapshot").location }
         });
         let idle = Location { slot: scheme.slot(hands.stripes(), 0), digest: empty_digest(scheme), ..found[0] };
         let pick = |nth| (0..).zip(found).fold(idle, |own, (at, other)| Location::select(at == nth, other, own));

@@ -245,7 +245,7 @@ fn a_stripe_is_dealt_as_it_was_last_written_and_after_a_thief_every_stripe_of_bl
             device.apply(&manifest).unwrap();
             device = Index::parse(&[device.to_stored().into()]).unwrap();
             assert_eq!(device.to_bytes(), library.index.to_bytes());
-            let hands = device.of_hands(&library.scheme, manifest.id()).unwrap().unwrap().hands();
+            let hands = device.of_hands(manifest.id()).unwrap().unwrap().hands();
             assert_eq!(hands.stripes(), crate::queries::Span::Hands(0).stripes(&manifest));
         }
         library.commit(Author::Thief, BTreeMap::new());
@@ -265,7 +265,7 @@ fn after_a_thief_who_deals_the_documents_are_mended_and_each_stripe_of_blocks_ha
         let mut library = Library::new(seed);
         for region in Region::ALL.repeat(4) {
             library.commit(Author::ThiefWhoDeals, BTreeMap::new());
-            assert!(library.index.of_hands(&library.scheme, library.index.id()).unwrap().is_some());
+            assert!(library.index.of_hands(library.index.id()).unwrap().is_some());
             let written = library.draw(region, 3, 9);
             library.commit(Author::Librarian, written);
             let dealt = library.numbering().of(Region::Dealt).to_vec();
