@@ -16,7 +16,7 @@ class Job:
     is_quiet: bool = False
     # Among those that use what is idle, the nicer gives way.
     niceness: int = 10
-    # It runs beside tests that meet a clock, so it gets only idle time, and keeps off the quiet half of the machine.
+    # It runs beside tests that meet a clock, so it gets only idle time, and keeps off the cores of quiet jobs.
     is_filler: bool = False
     # Its temporary folder is in memory, if the machine has room there.
     is_in_memory: bool = False

@@ -9,10 +9,11 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from fillers import move_fillers
 from jobs import Entry, Job, Times
 from memory import folder_in_memory
 from packing import Packing
@@ -24,7 +25,7 @@ class Outcome(Entry):
     log: Path
 
 
-def _confined_to(cores: Sequence[int]) -> list[str]:
+def _confined_to(cores: Iterable[int]) -> list[str]:
     return ["taskset", "--cpu-list", ",".join(map(str, cores))]
 
 
@@ -35,7 +36,7 @@ class Machine:
         self._logs = logs
         self._record = record
         self._began = time.monotonic()
-        self._groups: set[int] = set()
+        self._groups: dict[int, Job] = {}
         self.is_stopped = False
         self._lock = threading.Lock()
 
@@ -47,19 +48,25 @@ class Machine:
         def start(job: Job, placed: Sequence[str]) -> None:
             threading.Thread(target=lambda: ended.put(self._execute(job, phase, placed)), daemon=True).start()
 
+        first, filled = packing.start_what_fits(), packing.cores_to_fill()
+        for job, cores in first:
+            start(job, _confined_to(cores))
         for job in jobs:
             if not job.cores:
-                filling = ["chrt", "--idle", "0", *_confined_to(self.cores[len(self.cores) // 2 :])]
+                filling = [*_confined_to(filled), "chrt", "--idle", "0"]
                 start(job, filling if job.is_filler else ["nice", "-n", str(job.niceness)])
         passed = True
         for _ in jobs:
-            for job, cores in packing.start_what_fits():
-                start(job, _confined_to(cores))
             outcome = ended.get()
             if outcome.job.cores:
                 packing.end(outcome.job)
             self._report(outcome)
             passed &= outcome.passed
+            fitting = packing.start_what_fits()
+            if filled != (filled := packing.cores_to_fill()):
+                self._move_fillers(filled)
+            for job, cores in fitting:
+                start(job, _confined_to(cores))
         return passed
 
     def stop(self) -> None:
@@ -68,6 +75,11 @@ class Machine:
             self.is_stopped = True
             for group in self._groups:
                 os.killpg(group, signal.SIGTERM)
+
+    def _move_fillers(self, cores: set[int]) -> None:
+        with self._lock:
+            if leaders := {group for group, job in self._groups.items() if job.is_filler}:
+                move_fillers(leaders, cores)
 
     def _report(self, outcome: Outcome) -> None:
         self.outcomes.append(outcome)
@@ -85,7 +97,7 @@ class Machine:
                     environment["TMPDIR"] = cleanup.enter_context(own)
                     # As /tmp, since some tests run a node as another user.
                     os.chmod(environment["TMPDIR"], 0o1777)
-                passed, processor_seconds = self._run_to_its_end([*placed, *job.command], environment, log)
+                passed, processor_seconds = self._run_to_its_end(job, placed, environment, log)
         except OSError as error:
             # Such as a full disk, or no process to be had. The run must not wait for this job for ever.
             print(f"{job.name} could not be run: {error}", flush=True)
@@ -94,24 +106,24 @@ class Machine:
         return Outcome(job, phase, start - self._began, times, passed, log)
 
     def _run_to_its_end(
-        self, command: Sequence[str | Path], environment: Mapping[str, str], log: Path
+        self, job: Job, placed: Sequence[str], environment: Mapping[str, str], log: Path
     ) -> tuple[bool, float]:
         with log.open("wb") as output, self._lock:
             if self.is_stopped:
                 return False, 0
             process = subprocess.Popen(
-                command,
+                [*placed, *job.command],
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
                 env={**os.environ, **environment},
                 process_group=0,
             )
-            self._groups.add(process.pid)
+            self._groups[process.pid] = job
         # It is reaped only once it is off the list, so that `stop` never signals a number that has been given to another.
         os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
         with self._lock:
-            self._groups.remove(process.pid)
+            del self._groups[process.pid]
         _, status, usage = os.wait4(process.pid, 0)
         process.returncode = os.waitstatus_to_exitcode(status)
         return process.returncode == 0, usage.ru_utime + usage.ru_stime

@@ -40,7 +40,7 @@ def main() -> int:
     logs.mkdir(parents=True)
     print(f"Each job's output goes to {logs}", flush=True)
 
-    # The packing goes by the last run that was committed. A run leaves its own record in the folder of logs.
+    # The packing goes by the last run that was committed.
     record = Path("bench/results", "test-times-long.tsv" if options.long else "test-times.tsv")
     began, machine = time.monotonic(), Machine(logs, {entry.job.name: entry.times for entry in read_record(record)})
     for ending in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
@@ -49,10 +49,13 @@ def main() -> int:
     if machine.is_stopped:
         return 1
 
-    write_record(logs / record.name, machine.outcomes)
+    # That of a whole run lies where the next run of a few jobs does not remove it.
+    own_record = (logs if options.only else target) / record.name
+    write_record(own_record, machine.outcomes)
     report(machine.outcomes)
     failed = sum(not outcome.passed for outcome in machine.outcomes)
     print(f"That took {(time.monotonic() - began) / 60:.1f} minutes on {len(machine.cores)} cores.")
+    print(f"The jobs' times are in {own_record}")
     print(f"{len(machine.outcomes) - failed} passed, {failed} failed")
     return 1 if failed else 0
 

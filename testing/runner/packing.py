@@ -63,6 +63,11 @@ class Packing:
     def end(self, job: Job) -> None:
         del self._running[job.name]
 
+    def cores_to_fill(self) -> set[int]:
+        """Those that no quiet job holds. A process must have one, so it is the last if they hold all."""
+        held = {core for claim, cores in self._running.values() if claim.job.is_quiet for core in cores}
+        return set(self._cores) - held or {self._cores[-1]}
+
     def _loads(self) -> dict[int, float]:
         loads = dict.fromkeys(self._cores, 0.0)
         for claim, cores in self._running.values():
@@ -70,22 +75,35 @@ class Packing:
                 loads[core] += claim.charge / claim.cores
         return loads
 
-    def _border(self) -> int:
-        """How many of the first cores are kept for jobs that run alone, by the work that waits on either side."""
+    def _cores_to_keep(self) -> int:
+        """For jobs that run alone and have yet to start. Their kind's share goes by the work that waits on either side."""
         if not (self._alone and self._sharing):
             return len(self._cores) if self._alone else 0
         alone, sharing = (sum(one.charge * one.seconds for one in queue) for queue in (self._alone, self._sharing))
-        return max(round(len(self._cores) * alone / (alone + sharing)), self._alone[0].cores)
+        share = round(len(self._cores) * alone / (alone + sharing))
+        taken = held = sum(claim.cores for claim, _ in self._running.values() if claim.is_alone)
+        # It is rounded to whole jobs, since a remainder would lie idle.
+        for claim in self._alone:
+            if taken and taken + claim.cores / 2 > share:
+                break
+            taken += claim.cores
+        return taken - held
+
+    def _divide(self, loads: Mapping[int, float]) -> tuple[list[int], list[int]]:
+        """Of the cores that no job has to itself: those that are kept for one that will, and the pool."""
+        held = {core for claim, cores in self._running.values() if claim.is_alone for core in cores}
+        idle_first = sorted((core for core in self._cores if core not in held), key=lambda core: loads[core] > 0)
+        kept = self._cores_to_keep()
+        return idle_first[:kept], idle_first[kept:]
 
     def _place_alone(self, claim: Claim) -> list[int]:
         loads = self._loads()
-        free = [core for core in self._cores[: self._border()] if not loads[core]]
+        free = [core for core in self._divide(loads)[0] if not loads[core]]
         return free[: claim.cores] if len(free) >= claim.cores else []
 
     def _place_in_pool(self, claim: Claim) -> list[int]:
         loads = self._loads()
-        held = {core for other, cores in self._running.values() if other.is_alone for core in cores}
-        pool = [core for core in self._cores[self._border() :] if core not in held]
+        _, pool = self._divide(loads)
         if len(pool) < claim.cores or sum(loads[core] for core in pool) + claim.charge > len(pool):
             return []
         return sorted(sorted(pool, key=lambda core: loads[core])[: claim.cores])

@@ -37,10 +37,26 @@ class Scheduling(unittest.TestCase):
         self.assertTrue(machine.run("tests", Job("greedy", ["nproc"], cores=CORES + 1)))
         self.assertEqual(int(machine.outcomes[0].log.read_text()), CORES)
 
-    def test_a_filler_gets_only_idle_time_on_half_of_the_cores(self):
+    def test_a_filler_gets_only_idle_time(self):
         machine = Machine(self.folder, {})
         self.assertTrue(machine.run("tests", Job("filler", ["sh", "-c", "nproc; chrt -p $$"], is_filler=True)))
-        self.assertRegex(machine.outcomes[0].log.read_text(), rf"^{CORES - CORES // 2}\n.*SCHED_IDLE")
+        self.assertRegex(machine.outcomes[0].log.read_text(), rf"^{CORES}\n.*SCHED_IDLE")
+
+    @unittest.skipIf(CORES < 2, "it takes two cores")
+    def test_what_a_filler_starts_leaves_the_cores_of_a_quiet_job_and_then_returns(self):
+        def job(name, script, **more):
+            return Job(name, ["timeout", "600", "sh", "-ec", f"cd {self.folder}; {script}"], **more)
+
+        def until(condition):
+            return f"until [ {condition} ]; do sleep 0.05; done"
+
+        follows = f"touch began; {until('$(nproc) = 1')}; touch left; {until(f'$(nproc) = {CORES}')}"
+        jobs = [
+            job("filler", follows, is_filler=True),
+            job("first", until("-e began"), cores=CORES),
+            job("quiet", until("-e left"), cores=CORES - 1, is_quiet=True),
+        ]
+        self.assertTrue(Machine(self.folder, {"first": Times(500, 500 * CORES)}).run("tests", *jobs))
 
     @unittest.skipUnless(folder_in_memory(), "this machine has too little room in memory")
     def test_what_a_job_leaves_in_memory_is_removed(self):

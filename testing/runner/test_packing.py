@@ -28,6 +28,8 @@ class Packed(unittest.TestCase):
                         self.assertFalse((job.is_quiet or other.is_quiet) and set(cores) & set(held), seed)
                     running[job.name] = job, cores
                     started.append(job.name)
+                quiet = {core for job, cores in running.values() if job.is_quiet for core in cores}
+                self.assertEqual(packing.cores_to_fill(), set(machine) - quiet or {max(machine)}, seed)
                 self.assertLessEqual(len(running) * LEAST_CORES, len(machine), seed)
                 if not running:
                     break

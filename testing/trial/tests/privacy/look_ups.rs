@@ -11,29 +11,33 @@ fn with_a_large_library(test: impl FnOnce(&Stage)) {
     test(&Stage::start_large(Path::new(TRIAL)).unwrap());
 }
 
+fn assert_silent(stage: &Stage, pairs: &[Pair], conditions: &[Condition]) {
+    let experiment =
+        Experiment { rounds: 48, pairs: pairs.into(), conditions: conditions.into(), ..Experiment::default() };
+    let report = experiment.run(stage, |comparison| println!("{comparison}")).unwrap();
+    assert!(report.is_conclusive() && report.alarms().is_empty(), "{report}");
+    for comparison @ &Comparison { condition, pair, route, rounds, attempts, failures, .. } in &report.comparisons {
+        // A look-up has two queries, and its retrieval one.
+        assert_eq!(attempts > 4 * rounds, !pair.is_of_hints(), "{comparison}");
+        let must_fail = condition == RelayAimsAtBucketFiller || pair == SpoiledAndSound && route == Route::Relayed;
+        assert!(!must_fail || failures > rounds / 2, "{comparison}");
+    }
+}
+
 #[test]
 fn neither_a_look_up_nor_a_stale_hint_tells_two_targets_apart() {
     with_a_large_library(|stage| {
-        let silent = |pairs: &[Pair], conditions: &[Condition]| {
-            let experiment =
-                Experiment { rounds: 48, pairs: pairs.into(), conditions: conditions.into(), ..Experiment::default() };
-            let report = experiment.run(stage, |comparison| println!("{comparison}")).unwrap();
-            assert!(report.is_conclusive() && report.alarms().is_empty(), "{report}");
-            for comparison @ &Comparison { condition, pair, route, rounds, attempts, failures, .. } in
-                &report.comparisons
-            {
-                // A look-up has two queries, and its retrieval one.
-                assert_eq!(attempts > 4 * rounds, !pair.is_of_hints(), "{comparison}");
-                let must_fail =
-                    condition == RelayAimsAtBucketFiller || pair == SpoiledAndSound && route == Route::Relayed;
-                assert!(!must_fail || failures > rounds / 2, "{comparison}");
-            }
-        };
-        silent(&[FirstAndLastBucket, PresentAndMissing, SpoiledAndSound, StaleAndFreshHint], &[Healthy]);
-        silent(&[HintsOfMissingAndPresent], &[Healthy]);
-        silent(&[PresentAndMissing, FourForShortAndLong], &[SixDown]);
-        silent(&[FirstAndLastBucket, PresentAndMissing, SpoiledAndSound], &[OpenReader]);
-        silent(&[FirstAndLastBucket], &[RelayAimsAtBucketFiller]);
+        assert_silent(stage, &[FirstAndLastBucket, PresentAndMissing, SpoiledAndSound, StaleAndFreshHint], &[Healthy]);
+        assert_silent(stage, &[HintsOfMissingAndPresent], &[Healthy]);
+        assert_silent(stage, &[PresentAndMissing, FourForShortAndLong], &[SixDown]);
+    });
+}
+
+#[test]
+fn nor_does_a_look_up_that_was_sent_ahead_or_spoiled_by_the_relay() {
+    with_a_large_library(|stage| {
+        assert_silent(stage, &[FirstAndLastBucket, PresentAndMissing, SpoiledAndSound], &[OpenReader]);
+        assert_silent(stage, &[FirstAndLastBucket], &[RelayAimsAtBucketFiller]);
     });
 }
 
