@@ -199,8 +199,9 @@ impl Node {
     }
 }
 
+/// The first of them. They are enough for further librarians and relays, or a worker for each server.
 fn free_ports() -> String {
-    Plan::new(Path::new(""), 0).on_free_ports().unwrap().port.unwrap().to_string()
+    Plan { unused_ports: 80, ..Plan::new(Path::new(""), 0) }.on_free_ports().unwrap().port.unwrap().to_string()
 }
 
 fn random_bytes(length: usize) -> Vec<u8> {

@@ -11,7 +11,7 @@ use crate::{TRIAL, turn};
 /// Runs commands that must all succeed, in an empty folder, with free ports from `$PORT` on. The trap ends what they start.
 pub fn shell(commands: &str) {
     let (_turn, home) = (turn(), tempfile::tempdir().unwrap());
-    let port = Plan::new("", 0).on_free_ports().unwrap().port.unwrap();
+    let port = Plan { unused_ports: 80, ..Plan::new("", 0) }.on_free_ports().unwrap().port.unwrap();
     let path = format!("{}:{}", Path::new(TRIAL).parent().unwrap().display(), std::env::var("PATH").unwrap());
     let script = format!(
         r#"set -euxo pipefail; trap 'kill -KILL 0' EXIT
