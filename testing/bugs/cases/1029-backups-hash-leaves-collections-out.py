@@ -20,7 +20,7 @@ pilot = Pilot()
 do("tenant", "collection", "create", "Housing")
 do("tenant", "collection", "add", "Housing", "clerk", "--write")
 pilot.put("ruling.txt", "Dismissed.", "--everybody")
-pilot.put("advice.txt", true, *scope)
+pilot.put("advice.txt", true, *scope or ["--everybody"])
 backup = WORK + "/backup"
 must(pilot.admin("export", backup))
 kept_elsewhere, log_end = (
