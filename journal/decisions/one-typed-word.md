@@ -30,3 +30,7 @@ Where a compound begins is a guess only if it has spaces (`compounds.rs`): a num
 | `$500` | 56 | 7 | `500 U. S. 20` |
 
 **Sums** stayed wrong, as the table shows, since no run holds the `$` or knows where a number ends. So each sum now has a list, as each section has (`sums.rs`). The format is the same, but an indexer must read the documents anew, and until then a sum is asked for as above, and gives only near misses. All 15 sums of the 38 questions then match as the scan does, but for `$500 million` and `$100 million`, which the scan took for `$500` and `$100`.
+
+**Other signs** had the same fault: `5%`, `¶12`, `500€`, `$.50` and `€1.000,50` matched whatever had their digits. They now have such lists too, with the sign on either side and the number in either notation.
+A sum at the end of a phrase or of a longer word was known only by its digits, so `$500/month` matched `$1,500/month`. Each sum therefore also has one entry among the runs, which makes such a text a near miss.
+Asking that of every sum within a phrase would cost a block each, and the words on both sides already bound those. `#` is no such sign, since `#1:19-cv-123` must find `No. 1:19-cv-123`.

@@ -23,6 +23,8 @@ pub struct Piece<'a> {
     /// Whether it is the number of a section.
     pub is_section: bool,
     pub is_in_capitals: bool,
+    /// The key of the [sum](crate::sums) that it is a part of.
+    pub sum: Option<&'a str>,
 }
 
 impl Piece<'_> {
@@ -36,10 +38,6 @@ impl Piece<'_> {
 
     fn is_number(&self) -> bool {
         self.text.starts_with(|first: char| first.is_ascii_digit())
-    }
-
-    pub fn is_of_a_sum(&self) -> bool {
-        self.is_number() || MULTIPLES.contains(&&*self.text)
     }
 
     fn is_roman(&self) -> bool {
@@ -62,9 +60,18 @@ impl Piece<'_> {
             is_subsection && (last.is_number() || before == ") (")
                 || before == " " && last.is_number() && MULTIPLES.contains(&&*self.text)
         } else {
-            !before.contains(words::is_unseen) && !PARTING.iter().any(|sign| before.contains(sign))
+            // Some reports print `10b-5` and `I-130` with a long dash.
+            joins(before)
+                || ["—", "--"].contains(&before) && self.is_number() && (last.is_number() || last.is_in_capitals)
         }
     }
+}
+
+/// Whether this makes one word of the two that it stands between.
+pub fn joins(gap: &str) -> bool {
+    !gap.contains(char::is_whitespace)
+        && !gap.contains(words::is_unseen)
+        && !PARTING.iter().any(|sign| gap.contains(sign))
 }
 
 /// Cuts them into what is meant as one, without the `section` of `section 1983`, the `No.` of a docket, an `et seq.` and the

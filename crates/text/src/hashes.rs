@@ -17,7 +17,7 @@ impl Term {
         Self::of("§", number)
     }
 
-    /// The documents that have this [sum of money](crate::sums).
+    /// The documents that have this [sum](crate::sums).
     pub fn sum(key: &str) -> Self {
         Self::of("¤", key)
     }

@@ -6,12 +6,13 @@ use std::ops::RangeInclusive;
 use itertools::Itertools;
 
 use crate::citations::{Citation, Cited, find_citations, find_typed_citations};
-use crate::compounds::{Piece, compounds};
+use crate::compounds::{Piece, compounds, joins};
 use crate::hashes::{self, Term};
 use crate::header::Shelf;
 use crate::readings::Readings;
 use crate::runs::Run;
-use crate::{statutes, sums, words};
+use crate::sums::{self, Sum};
+use crate::{statutes, words};
 
 /// What is typed beyond this is left out.
 const MOST_CHARACTERS: usize = 1000;
@@ -220,17 +221,15 @@ fn add_run(needs: &mut Vec<Wish>, run: &str, is_quoted: bool) {
     let written = words::split(run);
     let readings = Readings::new(&written);
     let sections = statutes::sections(&written, |at| readings.after(at));
-    for at in 0..written.len() {
-        let Some((key, last)) = sums::at(&written, at).pop() else { continue };
-        // In a phrase, and in `$500/month`, the words beside it tell it from other numbers.
-        let goes_on =
-            written.get(last + 1).is_some_and(|next| ["/", "-"].contains(&next.before) && next.number().is_none());
-        if goes_on || is_quoted && last + 1 - at < written.len() {
-            continue;
+    let sums = sums::all(&written).collect_vec();
+    for Sum { first, last, key, .. } in &sums {
+        let range = written[*first].range.start..written[*last].range.end;
+        // It may be a part of a phrase, of a word such as `$500/month`, or of a citation.
+        let goes_on = |at: usize| (1..written.len()).contains(&at) && (is_quoted || joins(written[at].before));
+        if !(goes_on(*first) || goes_on(last + 1) || known.iter().any(|cited| cited.contains(&range.start))) {
+            needs.push(wish(if is_quoted { 1 } else { 3 }, scored(Term::sum(key)), &run[range.clone()]));
+            known.push(range);
         }
-        let range = written[at].range.start..written[last].range.end;
-        needs.push(wish(if is_quoted { 1 } else { 3 }, scored(Term::sum(&key)), &run[range.clone()]));
-        known.push(range);
     }
     // A raised mark in a pasted passage is no word of it.
     let pieces = readings.likeliest().filter(|(at, _)| !written[*at].is_raised).map(|(at, reading)| Piece {
@@ -238,6 +237,7 @@ fn add_run(needs: &mut Vec<Wish>, run: &str, is_quoted: bool) {
         written: [&written[at], &written[reading.last]],
         is_section: if is_quoted { written[at].before.contains('§') } else { sections.contains(&at) },
         is_in_capitals: run[written[at].range.clone()].bytes().all(|letter| letter.is_ascii_uppercase()),
+        sum: sums.iter().find(|sum| (sum.first..=sum.last).contains(&at)).map(|sum| &*sum.key),
     });
     let place = |piece: &Piece| {
         [&known, &names].map(|ranges| ranges.iter().position(|range| range.contains(&piece.written[0].range.start)))
@@ -277,6 +277,14 @@ fn add_quoted(needs: &mut Vec<Wish>, pieces: &[Piece]) {
     if run.len() > 1 {
         add_phrase(needs, &run);
     }
+    add_outer_sums(needs, pieces);
+}
+
+/// Within a row of words, those beside a sum tell it from other numbers. At either end, `$500` could be a part of `$1,500`.
+fn add_outer_sums(needs: &mut Vec<Wish>, pieces: &[Piece]) {
+    for (key, piece) in [&pieces[0], &pieces[pieces.len() - 1]].map(|piece| (piece.sum, piece)) {
+        needs.extend(key.map(|key| wish(2, Kind::Run(Run::sum(key)), &*piece.text)));
+    }
 }
 
 /// Adds what is meant as one word of the `typed` text, of however many pieces.
@@ -284,9 +292,10 @@ fn add_word(needs: &mut Vec<Wish>, typed: &str, pieces: &[Piece]) {
     let section = pieces.iter().position(|piece| piece.is_section);
     let list = |piece: &Piece| Kind::Word(if piece.is_section { Term::section(&piece.text) } else { stem(piece) });
     needs.extend(section.map(|at| wish(4, Kind::Bare(stem(&pieces[at])), &*pieces[at].text)));
-    let currency = sums::currency(pieces[0].written[0]).filter(|_| pieces.iter().all(Piece::is_of_a_sum));
-    let sign = String::from_iter(currency.or(pieces[0].is_section.then_some('§')));
-    if let ([word], None) = (pieces, currency) {
+    let of_sum =
+        pieces[0].sum.and_then(|key| key.chars().next()).filter(|&it| pieces[0].written[0].before.contains(it));
+    let sign = String::from_iter(of_sum.or(pieces[0].is_section.then_some('§')));
+    if let [word @ Piece { sum: None, .. }] = pieces {
         return needs.push(wish(order_of(word), list(word), format!("{sign}{}", word.text)));
     }
 
@@ -301,6 +310,7 @@ fn add_word(needs: &mut Vec<Wish>, typed: &str, pieces: &[Piece]) {
     if run.len() > 1 {
         add_phrase(&mut own, &run);
     }
+    add_outer_sums(&mut own, pieces);
     // What it cannot do without gets its blocks together, as one word does.
     let compound = Some(hashes::print(label.to_lowercase().as_bytes()));
     for (order, need) in own {

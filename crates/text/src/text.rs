@@ -201,10 +201,12 @@ impl Terms {
             *self.counts.entry(Term::section(&words[at].text)).or_default() += 1;
             self.runs.insert(Run::section(&words[at].text).key());
         }
-        for (key, _) in own.clone().filter(|&at| !graph[at].is_empty()).flat_map(|at| sums::at(&words, at)) {
+        let sums = sums::all(&words).filter(|sum| own.contains(&sum.first) && !graph[sum.first].is_empty());
+        for key in sums.flat_map(|sum| sum.other_key.into_iter().chain([sum.key])) {
             self.is_cut |= self.counts.len() >= 2 * self.most_stems;
             if self.counts.len() < 2 * self.most_stems {
                 *self.counts.entry(Term::sum(&key)).or_default() += 1;
+                self.runs.insert(Run::sum(&key).key());
             }
         }
         let (volume, mentions) = mentions::read(text, &within, &words, readings.seams());

@@ -160,3 +160,44 @@ fn neither_what_is_beside_such_a_word_nor_a_part_of_it_decides() {
         assert_eq!(Library::of([whole, other]).matches(typed), [whole], "{typed}");
     }
 }
+
+#[test]
+fn a_number_is_matched_with_its_sign_on_either_side_and_in_either_notation() {
+    let table: [(&str, &[&str], &[&str]); 18] = [
+        (
+            "5%",
+            &["It rose 5%.", "By 5 % a year.", "By 5.0%", "By 3-5%"],
+            &["See 5", "By 2.5%", "By 15%", "By 1/5%", "$5"],
+        ),
+        ("2.5%", &["It is 2.5%.", "Es sind 2,5 %."], &["Part 2.5", "It is 12.5%.", "It is 1.2.5%"]),
+        ("100%", &["Table 12 100%"], &["By 1,100%"]),
+        (".5%", &["By 0.5%", "By .50%"], &["By 5%", "It rose.5%"]),
+        ("¶12", &["Compl. ¶ 12.", "See ¶¶12-14"], &["See page 12", "See §12", "See ¶ 120", "See ¶ 12.3 there"]),
+        ("¶ 1.10", &["See ¶1.10 there"], &["See ¶1.1 there"]),
+        (
+            "500€",
+            &["Pay 500 €.", "Pay €500.", "Pay 500€ 12 times"],
+            &["Pay 1 500 €", "Pay 1.500€", "500,50 €", "500 €600", "$500"],
+        ),
+        ("€12", &["Pay 12,00 €"], &["Pay 500€ 12 times"]),
+        (
+            "€1.000,50",
+            &["Pay 1\u{a0}000,50 €", "Pay €1,000.50 now", "€ 1.000,5"],
+            &["Pay €1.", "Pay €1.000", "1,000.50"],
+        ),
+        ("€1,000", &["Pay €1.000 now", "Pay 1000€"], &["Pay €1 now"]),
+        ("$.50", &["Pay $0.50 each", "Pay $.50 each"], &["Pay $50 each", "Pay 50", "Pay $1.50 each"]),
+        ("$2019", &["Pay 2019$."], &["In 2019 $ 500", "In 2019 $.50"]),
+        ("50¢ ₹70 90°", &["Pay 50¢.", "Pay ₹ 70.", "Turn 90°."], &["50, 70 and 90"]),
+        ("10b—5", &["Rule 10b—5", "Rule 10b-5"], &["Rule 10b", "Part 5"]),
+        ("$500/month", &["Pay $500/month"], &["Pay $1,500/month", "Some 500/month"]),
+        ("US$500 5-10%", &["Pay US$500", "By 5–10%"], &["Tell us", "Pay $500", "Pages 5-10", "By 5"]),
+        ("\"fine of $500\"", &["A fine of $500."], &["A fine of $500,000.", "A fine of 500 marks."]),
+        ("\"5% of it\"", &["Pay 5% of it."], &["Pay 2.5% of it.", "Page 5 of it."]),
+    ];
+    for (typed, matches, others) in table {
+        let mut found = Library::of(matches.iter().chain(others).copied()).matches(typed);
+        found.sort_by_key(|text| matches.iter().position(|other| other == text));
+        assert_eq!(found, matches, "{typed}");
+    }
+}

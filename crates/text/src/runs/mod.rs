@@ -51,6 +51,11 @@ impl Run {
         Self::of("§").and(Self::of(number))
     }
 
+    /// A [sum](crate::sums), by its key.
+    pub fn sum(key: &str) -> Self {
+        Self::of("¤").and(Self::of(key))
+    }
+
     /// Stands for two words, in each document that never gives this [`Term::citation`] without parties. Each word of theirs
     /// follows it.
     pub fn parties(citation: Term) -> Self {
