@@ -33,6 +33,9 @@ Coding is linear. If one seat has changed in some columns, one server's piece of
 The first version fetched 5.6 to 10.7%. The wrong guess was that documents stay in place: a longer replacement closes gaps, which moved 3 to 7 times as many bytes as were new. Those long runs overlap, and a band with three changed seats took all 24 servers.
 A sample of the bands now shows each shift, and larger guesses are tried among the seats that are known to have changed. The two were measured only together.
 
+Three seats that all shifted over the same columns still had all servers asked for the whole sample: 423 KB for 744 KB that moved, in one stripe made for it. The test of that had been cut to two seats so as to pass.
+Now all servers are first asked for a sixteenth of the sample, which shows the seats. The test has two to five seats under the same bound, a quarter of what moved: three take 132 to 157 KB, and five 235 KB of 1,294.
+
 ## Measurements
 
 `bench/backup`, with `--sizes texts`, on a test build. It replaces 0.5% of the documents on each of three days. Percentages are of the first night's bytes, and fetched bytes are all that the connections received.
@@ -73,7 +76,6 @@ A review made within the project found these, and each is mended.
 ## What is left
 
 - A server reads its whole piece for each request for bands, and some get two or three. So servers do about as much as for an export, apart from sending.
-- Three seats that all shift over the same columns are found only by all servers: 423 KB for 744 KB that moved, in one stripe made for it.
 - A new long document in a shared row is fetched with that row, and a volume that grows is fetched again. Libraries with long documents were not measured.
 - `--check` hashes every version of every stripe, so its time grows with the nights.
 - `export --from` still compares stripes. It has no sealed copy to take differences from.

@@ -5,6 +5,7 @@
 //! So guesses of one seat are tried against the witness's hash, then of two, and so on. Only the rest takes a server for every seat.
 //!
 //! Most bytes that differ have only moved up within their seat. So a sample of the bands comes first, which shows by how much.
+//! If no guess fits those, all servers are asked for a few of them, which shows the seats to guess at.
 //! No server is believed: the result must have the stripe's digest.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,11 +42,16 @@ struct Update {
     /// The bands that differ and are not in the sample, until that is solved.
     later: Option<Vec<usize>>,
     /// Those that are being solved, each with what the `shares` have of it.
-    open: BTreeMap<usize, Vec<Bytes>>,
+    open: Open,
     shares: Vec<usize>,
+    /// Both of those for most of the sample, while all servers are asked for the rest. That is done once.
+    put_aside: Option<(Open, Vec<usize>)>,
+    may_put_aside: bool,
     /// The seats that are known to have changed.
     changed: BTreeSet<usize>,
 }
+
+type Open = BTreeMap<usize, Vec<Bytes>>;
 
 enum Step {
     /// So many shares for these bands, and `not` these.
@@ -103,8 +109,21 @@ impl Update {
         }
         let mut seats = Vec::from_iter(earlier.bytes().map(Vec::from));
         seats.iter_mut().for_each(|seat| seat.resize(scheme.capacity(stripe.width), 0));
-        let (changes, (later, open, shares, changed)) = (Changes::new(scheme), Default::default());
-        let mut update = Self { scheme, changes, stripe, earlier, seats, witness, later, open, shares, changed };
+        let (changes, (later, open, shares, put_aside, changed)) = (Changes::new(scheme), Default::default());
+        let mut update = Self {
+            scheme,
+            changes,
+            stripe,
+            earlier,
+            seats,
+            witness,
+            later,
+            open,
+            shares,
+            put_aside,
+            may_put_aside: true,
+            changed,
+        };
         let differing = (0..count).filter(|&band| !update.is_right(band));
         let (sample, later): (Vec<_>, _) =
             differing.partition(|&band| band % STRIDE == 0 && band >= update.first_to_guess());
@@ -113,6 +132,9 @@ impl Update {
     }
 
     fn next(&mut self) -> Step {
+        if let Some(rest) = self.put_aside.take_if(|_| self.open.is_empty()) {
+            (self.open, self.shares) = rest;
+        }
         if let Some(later) = self.later.take_if(|_| self.open.is_empty()) {
             self.follow_the_sample(&later);
             self.open = later.into_iter().filter(|&band| !self.is_right(band)).map(|band| (band, Vec::new())).collect();
@@ -129,6 +151,11 @@ impl Update {
             }
             None
         };
+        if size.is_none() && self.later.is_some() && std::mem::take(&mut self.may_put_aside) {
+            let few = Vec::from_iter(self.open.keys().copied().step_by(STRIDE));
+            let rest = self.open.extract_if(.., |band, _| !few.contains(band)).collect();
+            self.put_aside = Some((rest, self.shares.clone()));
+        }
         let not = self.shares.iter().copied().chain(size.map(|_| self.witness.0)).collect();
         Step::Ask { count: size.unwrap_or(all) - had, bands: Bands::choose(self.open.keys().copied()), not }
     }
@@ -291,6 +318,16 @@ mod tests {
 
     #[test]
     fn records_that_only_move_up_are_hardly_fetched() {
+        only_a_little_is_fetched(&[(3, 3), (20, 20)]);
+        only_a_little_is_fetched(&[(3, 3), (11, 11), (20, 20)]);
+        // No band then has fewer than all of them.
+        only_a_little_is_fetched(&[(3, 0), (11, 0), (20, 0)]);
+        only_a_little_is_fetched(&[(1, 0), (3, 0), (11, 0), (17, 0), (20, 0)]);
+    }
+
+    /// With each seat that changes, the first record that it loses.
+    #[track_caller]
+    fn only_a_little_is_fetched(losses: &[(usize, usize)]) {
         let (scheme, mut dice) = (Scheme::default(), StdRng::seed_from_u64(1));
         let mut record = |length| Seated {
             name: NameKey::of(&dice.random::<u64>().to_string()),
@@ -300,8 +337,8 @@ mod tests {
         let width = scheme.width_for(250 * 1036) as u32;
         let earlier = Seats::lay_out(&scheme, width, &seats, &Seats::default());
         // No gap is long enough for the new record, so all after the first are closed.
-        for seat in [3, 20] {
-            [200, 100, seat].into_iter().for_each(|nth| drop(seats[seat].remove(nth)));
+        for &(seat, first) in losses {
+            [200, 100, first].into_iter().for_each(|nth| drop(seats[seat].remove(nth)));
             seats[seat].push(record(3000));
         }
         let new = Seats::lay_out(&scheme, width, &seats, &earlier);

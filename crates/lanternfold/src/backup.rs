@@ -59,6 +59,7 @@ impl BackupArgs {
     }
 
     fn add(&self, session: &Session) -> Result<()> {
+        lanternfold_node::keep_no_freed_buffers();
         let profile = session.profile()?;
         let role = profile.credential.open(&profile.library)?.role;
         let why = format!("this is a {role}'s profile; a backup takes one with the role backup, or an admin's");

@@ -144,29 +144,38 @@ fn run_process(threads: usize, congestion_control: Option<&str>, work: impl Futu
 /// glibc gives every thread a heap of its own, and each heap keeps the most that it ever held. The threads that wait for
 /// the disk come and go, so a node would grow for hours. And it hands a heap's free end back to the system at once, so
 /// that most answers would be written to fresh pages (journal/decisions/small-frames.md). An operator's own variables stand.
+fn limit_heaps(most: usize) {
+    tune_heaps(M_ARENA_MAX, most);
+    tune_heaps(M_TRIM_THRESHOLD, 32 << 20);
+    tune_heaps(M_MMAP_THRESHOLD, 8 << 20);
+}
+
+/// Keeps large buffers out of those heaps, so that a long job takes no more memory than a short one. It costs page faults
+/// (journal/decisions/backups.md). Call it before any thread is started.
+pub fn keep_no_freed_buffers() {
+    tune_heaps(M_MMAP_THRESHOLD, 128 << 10);
+}
+
+/// glibc's parameters, each with the variable that sets it too.
+const M_TRIM_THRESHOLD: (i32, &str) = (-1, "MALLOC_TRIM_THRESHOLD_");
+const M_MMAP_THRESHOLD: (i32, &str) = (-3, "MALLOC_MMAP_THRESHOLD_");
+const M_ARENA_MAX: (i32, &str) = (-8, "MALLOC_ARENA_MAX");
+
 #[cfg(target_env = "gnu")]
 #[allow(unsafe_code)]
-fn limit_heaps(most: usize) {
+fn tune_heaps((parameter, variable): (i32, &str), value: usize) {
     use std::ffi::c_int;
-    const M_TRIM_THRESHOLD: c_int = -1;
-    const M_MMAP_THRESHOLD: c_int = -3;
-    const M_ARENA_MAX: c_int = -8;
     unsafe extern "C" {
         fn mallopt(parameter: c_int, value: c_int) -> c_int;
     }
-    let settings = [
-        ("MALLOC_ARENA_MAX", M_ARENA_MAX, most.try_into().unwrap_or(c_int::MAX)),
-        ("MALLOC_TRIM_THRESHOLD_", M_TRIM_THRESHOLD, 32 << 20),
-        ("MALLOC_MMAP_THRESHOLD_", M_MMAP_THRESHOLD, 8 << 20),
-    ];
-    for (_, parameter, value) in settings.into_iter().filter(|(variable, ..)| std::env::var_os(variable).is_none()) {
-        // SAFETY: it takes two numbers, and sets one of the allocator's own before the node's threads are started.
-        unsafe { mallopt(parameter, value) };
+    if std::env::var_os(variable).is_none() {
+        // SAFETY: it takes two numbers, and sets one of the allocator's own before the program's threads are started.
+        unsafe { mallopt(parameter, value.try_into().unwrap_or(c_int::MAX)) };
     }
 }
 
 #[cfg(not(target_env = "gnu"))]
-fn limit_heaps(_: usize) {}
+fn tune_heaps(_: (i32, &str), _: usize) {}
 
 /// The node's roster, with links to the others in its name.
 pub fn membership(settings: &NodeSettings, keys: &NodeKeys) -> Result<Arc<Membership>> {
