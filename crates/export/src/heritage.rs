@@ -44,5 +44,6 @@ impl Export {
             _ => {}
         }
         roster.revoked.extend(heritage.into_iter().flat_map(|heritage| &heritage.revoked));
+        roster.annex.dismissed.extend(self.cover.restored.iter().flat_map(|it| it.dismissed.iter().copied()));
     }
 }

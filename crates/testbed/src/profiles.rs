@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
+use lanternfold_export::Restored;
 use lanternfold_node::bad_input;
 use lanternfold_node::settings::write;
 use lanternfold_protocol::keyring::{Claimant, Collections, Member, Right, Vault};
@@ -11,12 +12,14 @@ use lanternfold_protocol::trust::{Credential, Profile, Role, Roster, Signed, Sig
 use crate::generated::Generated;
 
 /// Signs the roster with its keys. Writes into `dir` a profile for each role, and for a reader and a writer of each collection.
+/// A `restored` backup's members join those.
 pub fn hand_out(
     dir: &Path,
     tenant: &SigningKey,
     roster: &Roster,
     generated: Generated,
     collections: &[String],
+    restored: Option<&Restored>,
 ) -> Result<Signed<Roster>> {
     let (mut roster, mut vault) = (roster.clone(), vault(roster, tenant)?);
     // People keep their keys, so that copies of their profiles stay members.
@@ -34,6 +37,7 @@ pub fn hand_out(
             people.push(member);
         }
     }
+    restored.iter().try_for_each(|restored| restored.add_members(&mut vault.collections))?;
     vault.collections.unrecorded.extend(people.iter().map(|(_, _, key)| key.public()));
     vault.lock(&mut roster, tenant, &[])?;
     roster.validate()?;

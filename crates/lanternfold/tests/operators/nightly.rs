@@ -1,7 +1,8 @@
 //! The guide to backups: from a library of 9 servers to one of 40, by way of the desk.
 
 use lanternfold_client::Profile;
-use lanternfold_protocol::keyring::CollectionId;
+use lanternfold_node::settings::{NodeKeys, read_roster, read_toml};
+use lanternfold_protocol::keyring::{CollectionId, Member, Right};
 use lanternfold_protocol::trust::Role;
 
 use crate::cold_starts::{SWAP_DISKS, until_they_say, with_old_copies};
@@ -27,7 +28,7 @@ fn the_guide_backs_up_without_a_key_and_restores_members_revocations_and_setting
 
     // Neither its profile nor the roster has any key for it.
     let nightly = Profile::load(shell.path("nightly.toml")).unwrap();
-    let (_, roster) = lanternfold_node::settings::read_roster(&shell.path("tenant/roster"), &nightly.library).unwrap();
+    let (_, roster) = read_roster(&shell.path("tenant/roster"), &nightly.library).unwrap();
     assert!(!nightly.keys.holds(CollectionId::EVERYBODY) && roster.keys.generation().0 > 0);
     assert!(roster.keys.with_spare_of(&nightly.keys, &nightly.secret_key, Role::Backup).is_none());
     for command in ["get iqbal.txt", "get --direct iqbal.txt", "rm iqbal.txt", "purge iqbal.txt", "export out", "log"] {
@@ -45,6 +46,23 @@ fn the_guide_backs_up_without_a_key_and_restores_members_revocations_and_setting
         done",
     );
     shell.prints("lanternfold --profile ada.toml doctor", "The last backup is 3 days old.");
+
+    // A restore on one machine has the members and the revocations too.
+    shell.run(
+        "lanternfold --profile nightly.toml backup vault
+        lanternfold backup vault --restore-to tried --recovery tenant-recovery/{1,2}.toml
+        lanternfold up --dir local --from tried --servers 10 --no-indexer --port $((PORT + 100)) >up.log &
+        until grep -qs ^ready up.log; do kill -0 $!; sleep 0.1; done; kill $!; wait $!",
+    );
+    let root: NodeKeys = read_toml(&shell.path("local/tenant.toml")).unwrap();
+    let local = Profile::load(shell.path("local/reader.toml")).unwrap().roster.open(&root.signing.public()).unwrap();
+    let collections = local.keys.open(&root.signing).unwrap().collections;
+    let rights = ["clerk", "ada", "other"].map(|who| {
+        let key = Profile::load(shell.path(&format!("{who}.toml"))).unwrap().secret_key.public();
+        collections.right(collections.find("Housing").unwrap(), &Member::Key(key))
+    });
+    assert_eq!(rights, [Some(Right::Write), Some(Right::Read), None]);
+    assert!(local.dismisses("leaver", 0));
 
     // Even a copy of the folder from before the revocation lets nobody back in.
     let printed = shell.run(&blocks[1].replace("reissue ../tenant", "reissue ../old-copy"));

@@ -21,7 +21,6 @@ impl Tenant {
         let restored = export.cover.restored.as_ref();
         restored.map(|restored| Description::take_on(&self.dir, restored)).transpose()?;
         let mut roster = self.described_for(export)?;
-        roster.annex.dismissed.extend(restored.iter().flat_map(|restored| restored.dismissed.iter().copied()));
         export.revoke_in(&mut roster);
         roster.revoked.extend(self.revoked_subjects(&roster)?);
         for (role, node) in roster.nodes() {

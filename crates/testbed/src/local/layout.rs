@@ -238,6 +238,7 @@ fn hand_out(plan: &Plan, nodes: &[Process], tenant: &SigningKey, mut roster: Ros
     let listed = roster.nodes().zip(nodes);
     let fronts = listed.filter_map(|((_, listed), node)| Some((listed.key, format!("{scheme}://{}", node.front?))));
     roster.web = Web { fronts: fronts.collect(), sign_in: plan.web.sign_in.clone() };
-    let signed = crate::hand_out(&plan.dir, tenant, &roster, plan.generated, &plan.collections)?;
+    let restored = plan.from.as_deref().and_then(Export::restored_in);
+    let signed = crate::hand_out(&plan.dir, tenant, &roster, plan.generated, &plan.collections, restored.as_ref())?;
     nodes.iter().try_for_each(|node| write_binary(&node.settings.with_file_name("roster"), &signed))
 }

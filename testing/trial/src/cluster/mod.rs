@@ -152,7 +152,7 @@ impl Plan {
         (roster.long_documents, roster.settling_ms) = (self.shape.long_documents, self.shape.settling_ms(scheme));
         create_private_folder(dir)?;
         write_toml(&dir.join("tenant.toml"), &NodeKeys { signing: tenant.clone() })?;
-        write_binary(&dir.join("roster"), &hand_out(dir, &tenant, &roster, generated, &[])?)?;
+        write_binary(&dir.join("roster"), &hand_out(dir, &tenant, &roster, generated, &[], None)?)?;
 
         let empty = || Part { generated, keyring: Keyring::founding(&tenant), nodes: Vec::new(), workers: Vec::new() };
         let mut parts: BTreeMap<&str, Part> = BTreeMap::new();
