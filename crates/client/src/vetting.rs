@@ -162,29 +162,31 @@ pub(crate) fn is_pdf(file: &[u8]) -> bool {
 
 /// Whether a path with `/` between its parts leads to something that a system or a program keeps beside people's files.
 pub fn is_litter(path: &str) -> bool {
-    const NAMES: &str = ".ds_store|__macosx|.appledouble|.localized|.spotlight-v100|.fseventsd|.temporaryitems|.trashes|\
+    const NAMES: &str = ".ds_store|__macosx|.appledouble|.localized|.spotlight-v100|.fseventsd|.temporaryitems|\
         icon\r|thumbs.db|ehthumbs.db|desktop.ini|$recycle.bin|system volume information|.directory|@eadir|.dropbox|\
         .git|.gitkeep|.gitignore|.svn|.hg";
     /// Where disks, file servers and programs that sync keep deleted files, earlier versions and work of their own.
-    const STORES: &str = "#recycle|@recycle|@recycle.bin|.recycle|.recycled|.recyclebin|.recycle.bin|.recycle_bin|recycler|\
-        .recycler|.deleted|.trash|.trashbox|trashbox|network trash folder|$trash|#snapshot|.snapshot|~snapshot|.snapshots|.snap|\
-        .zfs|.ckpt|@recently-snapshot|@sharebin|@tmp|.@__thumb|.@__qini|.@upload_cache|.streams|.wdmc|.appledb|.appledesktop|\
+    const STORES: &str = "#recycle|recycle bin|recycler|.deleted|trashbox|network trash folder|$trash|files_trashbin|\
+        files_versions|#snapshot|~snapshot|.snap|@sharesnap|_gsdata_|.tresorit|.seafile-data|@synodrive|\
+        .zfs|.ckpt|@sharebin|@tmp|.streams|.wdmc|.appledb|.appledesktop|\
         .documentrevisions-v100|.apdisk|.volumeicon.icns|thevolumesettingsfolder|lost+found|found.000|dfsrprivate|\
         .dropbox.cache|.dropbox.attr|.stversions|.stfolder|.stignore|.sync|.syncarchive|.synologyworkingdirectory|.qsync|\
         .tmp.drivedownload|.tmp.driveupload|.debris|.owncloudsync.log|.nextcloudsync.log|.rsync-partial|.~tmp~|sync.ffs_db|\
         sync.ffs_lock|.sync.ffs_db";
     /// Beginnings and ends: macOS's forks, and the locks and working copies of Word, LibreOffice and editors. Then
     /// what file servers and programs that sync call a file that is deleted, or has not yet arrived.
-    const SHAPES: [(&str, &str); 20] = [
+    const SHAPES: [(&str, &str); 22] = [
         ("._", ""),
         ("~$", ""),
         ("~", ".tmp"),
         (".~lock.", "#"),
         (".", ".swp"),
         (".#", ""),
-        (".trash-", ""),
+        (".@", ""),
         ("", ":zone.identifier"),
-        (".trashed-", ""),
+        (".goutputstream-", ""),
+        (".unison.", ".tmp"),
+        ("", ".crdownload"),
         (".nfs0", ""),
         (".fuse_hidden", ""),
         (".smbdelete", ""),
@@ -200,9 +202,16 @@ pub fn is_litter(path: &str) -> bool {
     static KNOWN: LazyLock<BTreeSet<&str>> = LazyLock::new(|| NAMES.split('|').chain(STORES.split('|')).collect());
     // What `get` leaves if it is ended while it saves, on a system that has no nameless files.
     let is_a_draft = |id: &str| id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
+    // Each maker has a spelling of its own, such as `.Trash-1000`, `.dtrash` and `@Recently-Snapshot`.
+    let is_a_store = |part: &str| {
+        part.starts_with(['.', '@'])
+            && !part.contains(' ')
+            && ["trash", "recycle", "snapshot"].iter().any(|word| part.contains(word))
+    };
     path.to_lowercase().split('/').any(|part| {
         part.strip_prefix(".draft-").is_some_and(is_a_draft)
             || KNOWN.contains(part)
+            || is_a_store(part)
             || SHAPES.iter().any(|(start, end)| part.starts_with(start) && part.ends_with(end))
     })
 }
@@ -259,10 +268,11 @@ mod tests {
     #[test]
     fn what_systems_leave_in_a_folder_is_litter_and_peoples_files_are_not() {
         let litter = "a/.DS_Store|THUMBS.DB|a/~$ply.docx|~WRL0001.tmp|.~lock.a.odt#|__MACOSX/a/b.pdf|a/._b.pdf|.git/HEAD|\
-            #recycle/a/b.pdf|a/@Recycle/b|.snapshot/hourly.0/a|.stversions/a~1.txt|.dropbox.cache/a|lost+found|.Trash/a";
+            #recycle/a/b.pdf|a/@Recycle/b|.snapshot/hourly.0/a|.stversions/a~1.txt|.dropbox.cache/a|lost+found|.Trash/a|\
+            .Trash-1000/files/a|.trashed-17-a.pdf|.dtrash/a|.SyncTrash/a|Recycle Bin/a|@Recently-Snapshot/a|_gsdata_/_saved_/a|.@__thumb/a";
         assert!(litter.split('|').all(is_litter));
         assert!(
-            !"a/.notes|~draft.pdf|$500 fine.pdf|a._b.pdf|thumbs.db.pdf|b.tmp|recycle/a|Trash/a|snapshot.png"
+            !"a/.notes|~draft.pdf|$500 fine.pdf|a._b.pdf|thumbs.db.pdf|b.tmp|recycle/a|Trash/a|snapshot.png|@Trash hauling/a"
                 .split('|')
                 .any(is_litter)
         );

@@ -7,7 +7,7 @@ use super::layout::{Heading, Use};
 use crate::details::table::stands_for_nothing;
 
 /// What they are called, and the opening and the closing one.
-const MARKS: [(&str, &str, &str); 9] = [
+const MARKS: [(&str, &str, &str); 12] = [
     ("backticks (`)", "`", "`"),
     ("single quotes (')", "'", "'"),
     ("accents (´)", "´", "´"),
@@ -17,6 +17,9 @@ const MARKS: [(&str, &str, &str); 9] = [
     ("thorns (þ)", "þ", "þ"),
     ("curly quotes (“ ”)", "“", "”"),
     ("curly quotes (‘ ’)", "‘", "’"),
+    ("low quotes („ “)", "„", "“"),
+    ("angle quotes (« »)", "«", "»"),
+    ("escaped quotes (\\\")", "\\\"", "\\\""),
 ];
 const WEIGHED_LINES: usize = 10_000;
 

@@ -355,6 +355,10 @@ fn a_table_with_other_marks_around_its_values_is_refused_whole_and_one_with_such
             assert!(records(table.as_bytes(), Some(Quoting::None)).is_ok());
         }
     }
+    for row in ["«1»,«No.»", "„1“,„No.“", "\\\"1\\\",\\\"No.\\\""] {
+        let refusal = records(format!("id,text\n{row}\n").as_bytes(), None).unwrap_err().to_string();
+        assert!(refusal.contains("around its values"), "{row}: {refusal}");
+    }
     assert!(records(&b"id,text\n1,`He said no.\n\"Really,\" she said.`\n2,`Affirmed.`\n"[..], None).is_err());
     let table = "id,text\n1,'Not guilty.'\n2,'Tis so\n3,`ls` lists\n4,the tenants'\n5,\"a\n`b\nc`\"\n";
     assert_eq!(read(table), ["1='Not guilty.'", "2='Tis so", "3=`ls` lists", "4=the tenants'", "5=a\n`b\nc`"]);
