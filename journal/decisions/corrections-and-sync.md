@@ -23,6 +23,8 @@ An earlier release's ledger is read for its serials that are no longer listed: w
 That was still a loss by plain use, and so was a sync that stored again what somebody had deleted. So the second option won after all, with two things to soften it. A `put` of a folder leaves notes for that folder's first sync.
 And what a first sync finds may still be deleted, though not replaced. A name that has a note and no document is a conflict, unless the sync itself took it away or has once seen it gone from both sides.
 A new device has no notes, so its puts ask the librarian to refuse a name that has a kept version. The price: after an `import`, or on a new machine, changed files take one `--overwrite`.
+A move leaves no version. So a new device published a memo again that had been moved into a collection, and with `--delete` it moved a renamed document back. For such a device's puts and moves the librarian now also looks for a move among the log's last 32,768 entries.
+A mark in the catalog, as a purge leaves, would last for ever, but every device would download one for each move. Reading the whole log can take minutes, which a commit cannot wait for.
 
 Each put also says which snapshot it was decided on, so a correction that comes during the run is safe. A librarian looks back over 32,768 writes, so the listing is renewed every 10,000.
 Whether an unknown document has the file's bytes is asked of the librarian, by a put that no snapshot satisfies: the same bytes are left alone, and any others are refused.

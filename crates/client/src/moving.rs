@@ -116,7 +116,7 @@ impl Client {
         let is_many = names.len() > 1;
         let writer = &if is_many { self.provisional() } else { self.clone() };
         let send = move |(old, name): (Name, Name)| async move {
-            let (to, mut tries) = (Destination { name, overwrites, is_one_of_many: false }, 1);
+            let (to, mut tries) = (Destination { name, overwrites, is_one_of_many: false, is_unseen: false }, 1);
             loop {
                 match writer.move_to(old.clone(), there, to.clone()).await {
                     // A write can lose every try for the writer's rate to the others.

@@ -50,7 +50,8 @@ impl Mv {
             return Err(bad_input!("nothing was moved: {} of the new names are taken. {OVERWRITE}", taken.len()).into());
         }
         let send = async |client: &Client, (old, new): &(Name, Name)| {
-            let to = Destination { name: new.clone(), overwrites: self.overwrite, is_one_of_many: false };
+            let to =
+                Destination { name: new.clone(), overwrites: self.overwrite, is_one_of_many: false, is_unseen: false };
             client.move_to(old.clone(), &there, to).await
         };
         let moved = match &names[..] {

@@ -101,6 +101,15 @@ impl Subject {
         if let Self::Document { seen, .. } = self { *seen } else { None }
     }
 
+    /// The name that it writes with no knowledge of its past, if any.
+    pub fn unseen_name(&self) -> Option<&Name> {
+        match self {
+            Self::Document { edit: Edit::Move(to), .. } => to.is_unseen.then_some(&to.name),
+            Self::Document { name, seen: Some(Seen { snapshot: Seen::NOTHING, .. }), .. } => Some(name),
+            _ => None,
+        }
+    }
+
     pub fn roots_to_give_up(&self) -> Option<&[Digest]> {
         if let Self::GiveUp { roots, .. } = self { Some(roots) } else { None }
     }

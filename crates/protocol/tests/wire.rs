@@ -44,7 +44,7 @@ fn requests_keep_their_bytes() {
         Warrant { round: 2, stamps: vec![Stamp { ms: 300, tag: [0xee; 16] }], autograph: Some(autograph.into()) };
     let widths = [6, 3].into_iter().collect();
     let ask = Ask { finished: vec![[0xee; 16]], ..Ask::new(head, "abc".into(), "de".into(), 128, widths) };
-    let to = Destination { name: Name::new("b").unwrap(), overwrites: true, is_one_of_many: false };
+    let to = Destination { name: Name::new("b").unwrap(), overwrites: true, is_one_of_many: false, is_unseen: true };
     let portion = Portion { has_standing: true, versions: vec![300], marks: vec![NameTag::of_entry(7)] };
     let known: [(Request, &str); _] = [
         (GetStatus.into(), "00"),
@@ -68,7 +68,7 @@ fn requests_keep_their_bytes() {
             "0b dd*16 09 02 c3a9 00 00 00 01 07 ee*8 00*3",
         ),
         (write(Change::Describe(Details::default())).into(), "0b dd*16 09 02 c3a9 02 00 00 00 00 00*3"),
-        (write(Change::Move(to)).into(), "0b dd*16 09 02 c3a9 08 01 62 01 00 00 00 00 00*3"),
+        (write(Change::Move(to)).into(), "0b dd*16 09 02 c3a9 08 01 62 01 00 01 00 00 00 00*3"),
         (write(Change::RestoreMoved(300)).into(), "0b dd*16 09 02 c3a9 09 ac02 00 00 00 00*3"),
         (write(Change::PurgePart(portion)).into(), "0b dd*16 09 02 c3a9 0a 01 01 ac02 01 00*15 07 00 00 00 00*3"),
         (GetNews { after: 9, parked: Some([0xdd; 16]) }.into(), "12 09 01 dd*16"),

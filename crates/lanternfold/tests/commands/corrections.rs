@@ -154,3 +154,30 @@ fn a_first_sync_leaves_typed_details_and_what_a_sync_of_another_prefix_has_noted
     assert_eq!(user.run(&["get", "m/plain"]).bytes(), b"Edited.");
     assert_eq!(conflicts(&user, &["--prefix", "m", "--state", "new", "--exclude", "fixed"]), ["m/retitled"]);
 }
+
+#[test]
+fn a_first_sync_undoes_no_move_and_publishes_nothing_that_was_moved_into_a_collection() {
+    let mut user = User::new();
+    user.up(&["--documents", "0", "--servers", "10", "--collections", "A", "--port", &free_ports()]);
+    let (member, admin) = (user.library("writer-A.toml"), user.library("admin.toml"));
+    ["memo", "plain", "renamed", "wanders"].iter().for_each(|name| user.write(&format!("in/{name}"), name));
+    user.sync(&[]);
+    user.run(&["mv", "memo", "memo", "--everybody", "--to-collection", "A", "--profile", &member]).succeeds();
+    user.run(&["mv", "renamed", "better"]).succeeds();
+    fs::rename(user.path("in/wanders"), user.path("in/wandered")).unwrap();
+    for arguments in [&["--delete", "--state", "new"][..], &["--delete", "--state", "new"], &["--state", "third"]] {
+        assert_eq!(conflicts(&user, arguments), ["memo", "renamed"]);
+        assert_eq!(user.run(&["ls"]).lines(), ["better", "plain", "wandered"]);
+    }
+    assert!(user.run(&["log", "wandered", "--profile", &admin]).lines()[1].contains("\tmove\t"));
+
+    // Every device is new to a library that is founded from an export.
+    user.run(&["export", "out", "--profile", &admin]).succeeds();
+    user.stop(rustix::process::Signal::TERM);
+    fs::remove_dir_all(user.library("")).unwrap();
+    user.up(&["--from", "out", "--servers", "10", "--port", &free_ports()]);
+    assert_eq!(conflicts(&user, &["--delete"]), ["memo", "renamed"]);
+    assert_eq!(user.run(&["ls"]).lines(), ["better", "plain", "wandered"]);
+    user.sync(&["--delete", "--overwrite", "--state", "fourth"]);
+    assert_eq!(user.run(&["ls"]).lines(), ["memo", "plain", "renamed", "wandered"]);
+}

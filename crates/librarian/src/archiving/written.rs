@@ -1,8 +1,8 @@
 //! Which names have been written lately, as the log has it. A write that was decided before that must not be applied.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lanternfold_protocol::catalog::{Action, Catalog, Item, LogEntry, LogPage, Loss, Name, Shelf};
+use lanternfold_protocol::catalog::{Action, Archive, Catalog, Item, LogEntry, LogPage, Loss, Name, NameTag, Shelf};
 use lanternfold_protocol::keyring::Keyring;
 use lanternfold_protocol::trust::{HistoryId, Seen};
 use lanternfold_protocol::{Members, Refusal};
@@ -55,7 +55,44 @@ impl Written {
     }
 }
 
+fn unreadable() -> Refusal {
+    Refusal::Unavailable("part of the log cannot be read; look again, and repeat it".into())
+}
+
 impl Archivist {
+    /// Those of these names that are known to have had a document. One that was moved away has left no version, so only the log
+    /// tells of it.
+    pub async fn used_among(
+        &self,
+        members: &Members,
+        keyring: &Keyring,
+        archive: &Archive,
+        names: BTreeSet<&Name>,
+    ) -> Result<BTreeSet<Name>, Refusal> {
+        if names.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let by_tag = BTreeMap::from_iter(names.iter().map(|&name| (NameTag::of(keyring, name, false), name)));
+        let mut used =
+            BTreeSet::from_iter(archive.versions().filter_map(|kept| by_tag.get(&kept.tag).copied()).cloned());
+        let mut count = 0;
+        for volume in archive.shelf(Shelf::Log).iter().rev() {
+            let items = self.read(members, volume).await.map_err(|_| unreadable())?;
+            for item in
+                items.iter().rev().filter(|item| ![Item::AFTER_A_MOVE, Item::AFTER_A_LOSS].contains(&item.entry))
+            {
+                let LogPage { entries, .. } = item.open(keyring).map_err(|_| unreadable())?;
+                count += entries.len();
+                let moved = entries.into_iter().filter(|it| it.action == Action::MovedAway && names.contains(&it.name));
+                used.extend(moved.map(|it| it.name));
+                if count >= MOST_ENTRIES {
+                    return Ok(used);
+                }
+            }
+        }
+        Ok(used)
+    }
+
     /// Reads the log back to snapshot `oldest`, or as far as it can.
     pub async fn written_since(
         &self,
@@ -69,7 +106,6 @@ impl Archivist {
         let mut written =
             Written { last, displacements, moved, newest, since: newest.snapshot, beyond: Refusal::Changed };
         let Some(oldest) = oldest.filter(|&oldest| oldest < written.since) else { return written };
-        let unreadable = || Refusal::Unavailable("part of the log cannot be read; look again, and repeat it".into());
         let mut count = 0;
         for volume in catalog.archive().shelf(Shelf::Log).iter().rev() {
             let Ok(items) = self.read(members, volume).await else {

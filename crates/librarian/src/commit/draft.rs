@@ -49,8 +49,8 @@ pub(super) struct Draft<'a> {
     /// Those of the applied writes, even if they changed nothing.
     names: BTreeSet<Name>,
     moving: Moving,
-    /// Of the names whose writers have seen [nothing](Seen::NOTHING), those that have earlier versions.
-    used: BTreeSet<NameTag>,
+    /// Of the names whose writers have seen [nothing](Seen::NOTHING), those that have had documents.
+    used: Result<BTreeSet<Name>, Refusal>,
     /// Whether it moves documents out of sparse stripes, erases unused blocks, or closes up a region.
     tidied: bool,
 }
@@ -81,10 +81,8 @@ impl<'a> Draft<'a> {
         let oldest_seen = subjects.iter().filter_map(|subject| Some(subject.seen()?.snapshot)).min();
         let written = archivist.written_since(members, &keyring, catalog, oldest_seen).await;
 
-        let unseen = subjects.iter().filter(|it| it.seen().is_some_and(|seen| seen.snapshot == Seen::NOTHING));
-        let unseen = BTreeSet::from_iter(unseen.flat_map(|it| it.names()).map(|it| NameTag::of(&keyring, it, false)));
-        let kept = catalog.archive().versions().take_while(|_| !unseen.is_empty());
-        let used = kept.map(|kept| kept.tag).filter(|tag| unseen.contains(tag)).collect();
+        let unseen = subjects.iter().filter_map(|subject| subject.unseen_name()).collect();
+        let used = archivist.used_among(members, &keyring, catalog.archive(), unseen).await;
 
         let (mut plan, room_bytes) = (seating.plan(), choices.room_bytes);
         plan.avoid(&choices.avoided);
@@ -269,8 +267,8 @@ impl<'a> Draft<'a> {
     ) -> Result<bool, Refusal> {
         self.check_purges(barred_by, name).await?;
         let has_seen_nothing = seen.is_some_and(|seen| seen.snapshot == Seen::NOTHING);
-        if has_seen_nothing && (self.plan.has(name) || self.used.contains(&NameTag::of(&self.keyring, name, false))) {
-            return Err(Refusal::Changed);
+        if has_seen_nothing {
+            self.require_unused(name)?;
         }
         let seen = seen.filter(|_| !has_seen_nothing);
         let (contents, earlier) = match edit {
@@ -292,6 +290,11 @@ impl<'a> Draft<'a> {
             self.deeds.purges.keep_what_was_read();
         }
         Ok(existed)
+    }
+
+    fn require_unused(&self, name: &Name) -> Result<(), Refusal> {
+        let is_used = self.plan.has(name) || self.used.as_ref().map_err(Refusal::clone)?.contains(name);
+        if is_used { Err(Refusal::Changed) } else { Ok(()) }
     }
 
     /// The entry of the newest version with this tag that may lie in the same row as the name's long document.

@@ -75,6 +75,8 @@ pub struct Destination {
     pub overwrites: bool,
     /// Whether a folder has chosen the name, and no person. A purge of that name then bars the move.
     pub is_one_of_many: bool,
+    /// Whether the writer has seen [nothing](crate::trust::Seen::NOTHING) of that name's past, and is to be refused as such a put is.
+    pub is_unseen: bool,
 }
 
 /// What a purge erases of one name.

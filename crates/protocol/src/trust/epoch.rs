@@ -46,7 +46,7 @@ pub struct Seen {
 
 impl Seen {
     /// In place of a snapshot, for a writer who knows nothing of a name's past. Her put is refused as changed if the name has
-    /// another document, or if an earlier version of one is kept.
+    /// another document, if an earlier version of one is kept, or if the end of the log shows that one was moved away.
     pub const NOTHING: u64 = u64::MAX - 1;
 }
 

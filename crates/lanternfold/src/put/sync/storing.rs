@@ -89,11 +89,12 @@ impl Storing<'_> {
     ) -> Result<(HashSet<&'l str>, Arc<Listing>)> {
         let files = uploads.iter().filter_map(|it| Some((it.name.clone(), (it.moved.as_ref()?.0, it.stamp))));
         let (files, mut left, mut arrived) = (HashMap::<_, _>::from_iter(files), HashSet::new(), HashSet::new());
+        let is_unseen = self.last.is_first && !self.may_overwrite;
         // Each takes two entries of the log.
         for some in renames.chunks(WRITES_A_LISTING / 2) {
             let writer = self.client.having_seen(now.snapshot());
             let write = async |(old, new): &(Listed, Name)| {
-                let to = Destination { name: new.clone(), overwrites: false, is_one_of_many: true };
+                let to = Destination { name: new.clone(), overwrites: false, is_one_of_many: true, is_unseen };
                 writer.move_to(old.to_name(), &writer, to).await
             };
             let untouched = some.iter().filter(|(old, _)| now.get(old.name).as_ref() == Some(old));

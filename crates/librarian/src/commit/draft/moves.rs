@@ -71,6 +71,9 @@ impl Draft<'_> {
         let (from, rows) = (old.name(), self.plan.catalog().wide());
         let barred_by = Vec::from_iter(to.is_one_of_many.then(|| NameTag::of(&self.keyring, &to.name, false)));
         self.check_purges(&barred_by, &to.name).await?;
+        if to.is_unseen {
+            self.require_unused(&to.name)?;
+        }
         let is_long = old.occupants().any(|occupant| occupant.entry.is_long());
         let lodger = is_long.then(|| rows.standing(self.keyring.tag(from))).flatten();
         let sharer = if is_long { self.sharer_of_its_row(old.tag(), from).await } else { None };
