@@ -307,7 +307,9 @@ fn add_word(needs: &mut Vec<Wish>, typed: &str, pieces: &[Piece]) {
     for (at, piece) in pieces.iter().enumerate() {
         own.push(wish(if leader == Some(at) { 2 } else { 5 }, list(piece), ""));
     }
-    if run.len() > 1 {
+    if let Some(key) = sums::pair(first, last).filter(|_| run.len() == 2 && pieces[0].sum.is_none()) {
+        own.push(wish(2, Kind::Run(Run::sum(&key)), ""));
+    } else if run.len() > 1 {
         add_phrase(&mut own, &run);
     }
     add_outer_sums(&mut own, pieces);

@@ -39,6 +39,12 @@ pub fn all<'a>(words: &'a [Word]) -> impl Iterator<Item = Sum> + 'a {
     })
 }
 
+/// The key of a word and the next, if they are numbers as in `3.5`, `9/11` and `10:30`. Their digits alone are in `at 9-11` too.
+pub fn pair(word: &Word, next: &Word) -> Option<String> {
+    let is_one = [".", "/", ":"].contains(&next.before) && is_digits(word) && is_digits(next);
+    is_one.then(|| [&word.text, next.before, &next.text].concat())
+}
+
 fn is_currency(sign: char) -> bool {
     matches!(sign, '$' | '¢' | '£' | '¥' | '\u{20a0}'..='\u{20c0}')
 }

@@ -209,6 +209,8 @@ impl Terms {
                 self.runs.insert(Run::sum(&key).key());
             }
         }
+        let pairs = own.clone().filter_map(|at| sums::pair(&words[at], words.get(at + 1)?));
+        self.runs.extend(pairs.take(self.most_runs.saturating_sub(self.runs.len())).map(|key| Run::sum(&key).key()));
         let (volume, mentions) = mentions::read(text, &within, &words, readings.seams());
         self.volume = self.volume.take().or(volume);
         self.mentions.extend(mentions);

@@ -163,7 +163,9 @@ fn neither_what_is_beside_such_a_word_nor_a_part_of_it_decides() {
 
 #[test]
 fn a_number_is_matched_with_its_sign_on_either_side_and_in_either_notation() {
-    let table: [(&str, &[&str], &[&str]); 18] = [
+    let table: [(&str, &[&str], &[&str]); 20] = [
+        ("9/11", &["After 9/11."], &["See at 9–11.", "Notes 9, 11"]),
+        ("3.5 10:30", &["Some 3.5 acres", "By 3.5%", "At 10:30"], &["See at 3, 5.", "Page 3. 5 more", "Pages 10-30"]),
         (
             "5%",
             &["It rose 5%.", "By 5 % a year.", "By 5.0%", "By 3-5%"],

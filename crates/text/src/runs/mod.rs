@@ -51,7 +51,7 @@ impl Run {
         Self::of("§").and(Self::of(number))
     }
 
-    /// A [sum](crate::sums), by its key.
+    /// A [sum](crate::sums) or a [pair of numbers](crate::sums::pair), by its key.
     pub fn sum(key: &str) -> Self {
         Self::of("¤").and(Self::of(key))
     }
