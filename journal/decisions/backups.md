@@ -47,7 +47,22 @@ Now all servers are first asked for a sixteenth of the sample, which shows the s
 | 40, 100,000 | 487 MB | | 1.9, 2.2, 2.7% | 1.0, 1.5, 1.1% | 169 to 184 MiB |
 | 10, 20,000 | 95 MB | 2.7, 4.9, 4.8% | 1.6, 1.7, 2.3% | 1.2, 1.2, 1.5% | 59 to 64 MiB |
 
-Ten times the texts thus took about 30% more memory. With `--servers 10 --sizes tiny`, a first night took 42 MiB for 100,000 documents and 52 for a million, and a second, after one write, 40 and 42.
+Ten times the texts thus took about 30% more memory. That was no data, but freed buffers which glibc kept in each thread's heap. One first night each, of a release build on 40 servers and two busy cores:
+
+| glibc's setting | Peak for 10,000 texts | For 100,000 | Processor time for those |
+| --- | --- | --- | --- |
+| As it comes | 132 MiB | 217 MiB | 3.4 s |
+| One heap | 111 MiB | 144 MiB | 2.8 s |
+| **Buffers from 128 KiB on stay out of the heaps** | 86 MiB | 93 MiB | 6.5 s |
+| Both | 101 MiB | 102 MiB | 6.8 s |
+
+A level peak was worth the page faults: a night is still made at about 110 MB/s. With that, and with the smaller first question to all servers, `bench/backup` gives this on 40 servers:
+
+| Documents | First night | Fetched | Added | Peak memory |
+| --- | --- | --- | --- | --- |
+| 10,000 texts | 49 MB | 2.0, 2.8, 2.0% | 1.1, 1.7, 1.1% | 95 to 106 MiB |
+| 100,000 texts | 487 MB | 1.8, 2.4, 2.1% | 1.0, 1.5, 1.1% | 103 to 109 MiB |
+| 2,000 of mixed sizes | 262 MB | 3.1, 1.5, 1.8% | 0.8, 1.3, 1.7% | 86 to 106 MiB |
 
 The least is 1%, since each replacement also leaves a version. A night works on four stripes at a time, and otherwise holds the snapshot's summary: a line for each stripe, long document and version.
 
