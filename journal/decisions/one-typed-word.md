@@ -34,3 +34,17 @@ Where a compound begins is a guess only if it has spaces (`compounds.rs`): a num
 **Other signs** had the same fault: `5%`, `¶12`, `500€`, `$.50` and `€1.000,50` matched whatever had their digits. They now have such lists too, with the sign on either side and the number in either notation.
 A sum at the end of a phrase or of a longer word was known only by its digits, so `$500/month` matched `$1,500/month`. Each sum therefore also has one entry among the runs, which makes such a text a near miss.
 Asking that of every sum within a phrase would cost a block each, and the words on both sides already bound those. `#` is no such sign, since `#1:19-cv-123` must find `No. 1:19-cv-123`.
+Two numbers with a point, a slash or a colon between them get such an entry too. Among the same opinions, by the command:
+
+| Typed | Matches before | Now | The scan |
+| --- | --- | --- | --- |
+| `5%` | 166 | 1 | 1 |
+| `¶12` | 151 | 3 | 3 |
+| `500€` | 56 | 0 | 0 |
+| `$.50` | 59 | 0 | 0 |
+| `10b—5` | 166 | 3 | 3 |
+| `9/11` | 25 | 1 | 1 |
+| `3.5` | 17 | 4 | 4 |
+| `"than $500"` | 4 | 2 | 2 |
+
+Of 28 such questions none missed a document that the scan found. `post-conviction` and `1,000` each matched two more.
