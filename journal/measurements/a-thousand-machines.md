@@ -8,3 +8,5 @@ One machine holds neither 40 shards of 4.4 GB nor 840 workers that differ in spe
 2. Where does that time go? A read then waits for 16 workers in each of 32 to 34 shares. Is it better to ask spare workers at once, or when one is late?
 3. What is the highest rate, and what is full first?
 4. Is any read refused, or anything wrong or lost, when 6 shares and a twentieth of the workers are lost, when it is partitioned, and when its power is cut?
+
+We asked for 1,000 machines, and more than 500 were refused. So a share gets 10 workers of two cores, in 8 slices, which are about as many cores.
