@@ -95,6 +95,13 @@ pub fn prefetch<T>(line: *const T) {
     unsafe { asm!("prefetcht0 [{}]", in(reg) line, options(readonly, nostack, preserves_flags)) }
 }
 
+/// The same, but only as far as the L2 cache.
+#[inline(always)]
+fn prefetch_to_l2<T>(line: *const T) {
+    // SAFETY: as above.
+    unsafe { asm!("prefetcht1 [{}]", in(reg) line, options(readonly, nostack, preserves_flags)) }
+}
+
 /// Makes all 24 planes from the stored ones, and hands each to `take` with its number.
 #[inline(always)]
 pub fn tour<V: Copy>(stored: [V; 8], zero: V, xor: impl Fn(V, V) -> V, mut take: impl FnMut(usize, V)) {

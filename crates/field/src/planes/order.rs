@@ -38,7 +38,8 @@ pub unsafe fn product<S: Steps, R: Rows>(coefficients: &Coefficients, rows: R, o
     let unfinished = if depth == blocks { 1 } else { band };
     let slabs = parts(0..tiles, band).flat_map(|band| parts(0..blocks, depth).map(move |slab| (band.clone(), slab)));
     let order = slabs.clone().flat_map(|(band, slab)| band.flat_map(move |tile| slab.clone().map(move |b| (b, tile))));
-    let mut ahead = order.filter(|&(block, tile)| rows.has(block, tile)).skip(1);
+    let order = order.filter(|&(block, tile)| rows.has(block, tile));
+    let (mut next, mut after) = (order.clone().skip(1), order.skip(2));
 
     ROOM.with_borrow_mut(|lines| {
         lines.resize(lines.len().max(depth * matrix_lines + unfinished * sum_lines), Line([0; 64]));
@@ -73,8 +74,8 @@ pub unsafe fn product<S: Steps, R: Rows>(coefficients: &Coefficients, rows: R, o
                     }
                     if rows.has(block, tile) {
                         let matrices = &matrices[down * matrix_lines..][..matrix_lines];
-                        let (later_block, later_tile) = ahead.next().unwrap_or((block, tile));
-                        let ahead = rows.ahead(later_block, later_tile);
+                        let [next, after] = [&mut next, &mut after].map(|later| later.next().unwrap_or((block, tile)));
+                        let ahead = rows.ahead(next, after);
                         // SAFETY: as above.
                         rows.with_tile(block, tile, |tile| unsafe { S::add_tile(tile, ahead, matrices, sums) });
                     }

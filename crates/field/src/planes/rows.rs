@@ -1,6 +1,6 @@
 //! Where a plane product gets its tiles.
 
-use super::{Line, Mode, Tile, prefetch};
+use super::{Line, Mode, Tile, prefetch, prefetch_to_l2};
 use crate::Kernel;
 use crate::packed::{COLUMNS, ROWS, layout};
 
@@ -15,7 +15,8 @@ pub trait Rows {
     fn has(&self, block: usize, tile: usize) -> bool;
     /// Lends out a tile that the block has.
     fn with_tile(&self, block: usize, tile: usize, take: impl FnOnce(&Tile));
-    fn ahead(&self, block: usize, tile: usize) -> impl Ahead;
+    /// For the `next` tile that it has, and the one after that. Each is a block and a tile of it.
+    fn ahead(&self, next: (usize, usize), after: (usize, usize)) -> impl Ahead;
 }
 
 /// A tile that is to come from memory while another is multiplied.
@@ -50,15 +51,18 @@ impl Rows for Packed<'_> {
         take(&self.tiles(block)[tile]);
     }
 
-    fn ahead(&self, block: usize, tile: usize) -> impl Ahead {
-        &self.tiles(block)[tile]
+    fn ahead(&self, next: (usize, usize), after: (usize, usize)) -> impl Ahead {
+        [next, after].map(|(block, tile)| &self.tiles(block)[tile])
     }
 }
 
-impl Ahead for &Tile {
+/// A tile comes in two steps, by way of the L2 cache. In one step, a small batch waits for memory for half of its time.
+impl Ahead for [&Tile; 2] {
     #[inline(always)]
     fn prefetch(self, byte: usize) {
-        prefetch(self.as_ptr().wrapping_byte_add(byte));
+        let [next, after] = self.map(|tile| tile.as_ptr().wrapping_byte_add(byte));
+        prefetch_to_l2(after);
+        prefetch(next);
     }
 }
 
@@ -95,7 +99,7 @@ impl Rows for Plain<'_> {
         take(&stored);
     }
 
-    fn ahead(&self, block: usize, tile: usize) -> impl Ahead {
+    fn ahead(&self, (block, tile): (usize, usize), _: (usize, usize)) -> impl Ahead {
         (self.rows(block), tile * COLUMNS)
     }
 }
