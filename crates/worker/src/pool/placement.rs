@@ -1,7 +1,8 @@
 //! Which worker holds which part. There is no I/O here, and no clock.
 //!
 //! Every worker that is listed and up holds one part. While those are too few, some hold a second. A holding that is not
-//! called for goes once the others are loaded and suffice, so every change loads first and switches then.
+//! called for goes once the others are loaded and suffice, so every change loads first and switches then. One that has yet
+//! to be loaded goes at once.
 
 use std::collections::BTreeSet;
 
@@ -89,26 +90,35 @@ impl Placement {
         let is_free = |&at: &usize| self.workers[at].is_listed && self.workers[at].is_up && self.has_room(at);
         let worker = (0..self.workers.len()).filter(is_free).min_by_key(|&at| self.of(at).count())?;
         let awaited = self.workers.iter().filter(|worker| worker.is_listed && worker.is_new).count();
-        let is_short = different(self.placed.iter().filter(|one| self.counts(one))) + awaited < self.goal.slices.into();
+        let is_short = different(self.counted_without(None)) + awaited < self.goal.slices.into();
 
         let last = if self.goal.copies { self.goal.slices - 1 } else { u8::MAX };
         let holders = |part: Part| self.placed.iter().filter(move |placed| placed.part == part);
         let parts = (0..=last).map(|index| Part { slices: self.goal.slices, index });
-        let rarity = |&part: &Part| (holders(part).filter(|one| self.counts(one)).count(), holders(part).count());
+        let rarity = |&part: &Part| {
+            let counted = || holders(part).filter(|one| self.counts(one));
+            (counted().filter(|one| self.of(one.worker).count() == 1).count(), counted().count(), holders(part).count())
+        };
         (is_short || self.of(worker).count() == 0).then(|| Some(Move::Load(worker, parts.min_by_key(rarity)?)))?
     }
 
     fn may_go(&self, at: usize) -> bool {
         let placed = &self.placed[at];
         match self.is_wanted(placed) {
-            true => self.of(placed.worker).count() > 1 && self.is_settled_without(Some(at)),
+            true if self.of(placed.worker).count() == 1 => false,
+            true if placed.is_loaded => self.is_settled_without(Some(at)),
+            true => different(self.counted_without(Some(at))) >= self.goal.slices.into(),
             false => !placed.is_loaded || !self.workers[placed.worker].is_up || self.is_settled(),
         }
     }
 
+    fn counted_without(&self, left_out: Option<usize>) -> impl Iterator<Item = &Placed> {
+        let others = (0..self.placed.len()).filter(move |&at| Some(at) != left_out);
+        others.map(|at| &self.placed[at]).filter(|one| self.counts(one))
+    }
+
     fn is_settled_without(&self, left_out: Option<usize>) -> bool {
-        let others = (0..self.placed.len()).filter(|&at| Some(at) != left_out).map(|at| &self.placed[at]);
-        let (loaded, loading): (Vec<&Placed>, _) = others.filter(|one| self.counts(one)).partition(|one| one.is_loaded);
+        let (loaded, loading): (Vec<&Placed>, _) = self.counted_without(left_out).partition(|one| one.is_loaded);
         loading.iter().all(|one| loaded.iter().any(|other| other.worker == one.worker))
             && different(loaded.into_iter()) >= self.goal.slices.into()
     }
@@ -128,6 +138,10 @@ fn different<'a>(placed: impl Iterator<Item = &'a Placed>) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::seq::SliceRandom;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
 
     const UP: Candidate = Candidate { is_listed: true, is_up: true, is_new: false, memory_bytes: u64::MAX };
@@ -194,6 +208,24 @@ mod tests {
         placement.placed[3].is_loaded = true;
         assert_eq!(placement.moved(), "0:0/3 1:1/3 2:2/3 1:0/2 2:1/2");
         assert_eq!(placement.finish_loading(), "1:0/2 2:1/2");
+    }
+
+    #[test]
+    fn workers_that_come_back_empty_in_any_order_end_up_loading_one_part_each() {
+        for seed in 0..200 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let workers = rng.random_range(1..12);
+            let mut placement = Placement::loaded(0, rng.random_range(1..=workers as u8), rng.random());
+            placement.workers = vec![Candidate { is_up: false, ..UP }; workers];
+            let mut order = Vec::from_iter(0..workers);
+            order.shuffle(&mut rng);
+            for worker in order {
+                placement.workers[worker].is_up = true;
+                placement.moved();
+                assert!(different(placement.counted_without(None)) >= placement.goal.slices.into(), "seed {seed}");
+            }
+            assert!((0..workers).all(|worker| placement.of(worker).count() == 1), "seed {seed}: {}", placement.moved());
+        }
     }
 
     #[test]
