@@ -49,6 +49,14 @@ class Meetings(unittest.TestCase):
 
 
 class Traces(unittest.TestCase):
+    def test_a_query_among_workers_is_blamed_on_the_one_that_had_it_longest(self):
+        steps = [["asked", 0, part, 2] for part in range(3)]
+        steps += [["worked", 21_000, 0, 20_000], ["worked", 22_000, 2, 20_000], ["worked", 63_000, 1, 60_000]]
+        row = traces.among_workers({"ticket": 1, "began": 5e6, "steps": [*steps, ["summed", 64_000]]}, 2)
+        wanted = {"second": 3, "enough": 64, "last": 1, "lost_to": "scan", "scan_half": 20, "wire_last": 3}
+        self.assertEqual({key: row[key] for key in wanted}, wanted)
+        self.assertIsNone(traces.among_workers({"ticket": 1, "began": 5e6, "steps": steps}, 2))
+
     def test_a_retrieval_is_joined_by_its_ticket_and_blamed_on_the_slow_scan(self):
         def line(ticket, steps):
             steps = [[step, ms * 1000, *figures] for step, ms, *figures in steps]

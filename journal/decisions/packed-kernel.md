@@ -107,13 +107,31 @@ Times are against the kept choice, on Zen 4 with GFNI unless another is named.
 
 Prefetching into L2 was not kept, because on Zen 5 the prototype was slower with it: 76 against 66 at a batch of 32.
 
+## Fetching in two steps
+
+[Workers](../measurements/a-thousand-machines.md) scan batches of about 22, and there a pass took as long as reading and multiplying in turn. Now each line is fetched to the L2 cache two tiles ahead, and from there to the L1 one tile ahead.
+The variants are at the tags `archive/fetching-ahead-hints` and `archive/fetching-ahead-distances`. Figures are ms for 2.1 GB on two threads of a crowded Zen 4, in bands of 1,280 columns.
+
+| Fetched ahead | Batch 12 | 16 | 24 | 32 | 48 | 64 | 96 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Reading alone | 42 | 45 | 64 | 64 | 65 | 65 | 48 |
+| Nothing, with the rows in the cache | 51 | 55 | 73 | 87 | 136 | 153 | 261 |
+| The next tile, to L1, as before | 102 | 118 | 122 | 128 | 148 | 161 | 277 |
+| The next, to L2 | 90 | 95 | 102 | 118 | 153 | 166 | 270 |
+| The second, to L2 | 80 | 84 | 93 | 111 | 147 | 162 | 293 |
+| Every other line of the next, to L2 | 155 | 162 | 212 | 188 | 230 | 166 | 273 |
+| Nothing, but each tile is first read in order | 116 | 127 | 152 | 167 | 223 | 241 | 377 |
+| **The second to L2, and the next to L1** | **59** | **64** | **82** | **94** | **146** | **159** | **278** |
+
+Three, four or six tiles ahead gain nothing more. On eight threads it gives 0.78 at a batch of 16, 0.82 at 32, 0.94 at 48, and the same as before from 64 on. The direct product for 8 queries went from 96 to 56, and for one from 58 to 63.
+AVX2 is bound by its multiplier, and gains only for one query: 66 to 47.
+
+We had tried each step by itself, and concluded that a core could not fetch enough.
+
 ## What stands in the way
 
 - **From 96 queries on, a pass is a quarter over the multiplier,** and that is spread over four causes of a few percent each.
-- **From 9 to about 48 queries, one core cannot fetch enough.** A plain read gets 20 to 27 GB/s from a Zen 4 core, and the planes 9. In a bare
-  loop, a read in order fell from 22 GB/s to 7 as soon as loads that went round 12 KB of the L1 cache were mixed in. So the processor's
-  own prefetcher seems to lose the stream, and ours is limited by the misses that a core can have under way. The direct product reads
-  little else, and keeps most of that speed.
+- Below 48 queries a pass is within a sixth of one whose rows are in the cache. That is still up to twice the multiplier, since planes and matrices cost as much for few queries as for many.
 
 ## Wrong guesses
 
