@@ -160,6 +160,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [split-views](decisions/split-views.md) | How are reads served while each relay misses other servers, and still refused when seven are down? |
 | [the-last-hard-cases](decisions/the-last-hard-cases.md) | What do slow servers, thin links and readers without a relay cost, and which rules of patience are needed? |
 | [trickles-and-overload](decisions/trickles-and-overload.md) | How does a reader tell a relay that trickles from its own slow line, and when does it stop hedging? |
+| [places-for-each-kind](decisions/places-for-each-kind.md) | Why did searches get plain reads refused, how do servers close the relays' doors, and what must a server send at the peak? |
 | [overload](decisions/overload.md) † | What happens when a library is offered more than it can do? |
 
 ### The code and its tests
@@ -172,6 +173,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [the-tenant-in-the-simulation](decisions/the-tenant-in-the-simulation.md) | How do the tenant's real commands run in the simulation? |
 | [trial-and-checkers](decisions/trial-and-checkers.md) † | How are real processes put under load and faults, and how is the record of a run judged? |
 | [fewer-limits](decisions/fewer-limits.md) | How did 173 time constants become 107, and which values moved? |
+| [idle-cores-in-the-gate](decisions/idle-cores-in-the-gate.md) | Where do the gate's cores stand idle, and what keeps it from 25 minutes? |
 | [making-ten-million](decisions/making-ten-million.md) | How does each host make its share of a test library of ten million in minutes, and what in it is real? |
 | [two-tiers-of-tests](decisions/two-tiers-of-tests.md) | Which tests gate a change, and how are they packed into 25 minutes? |
 | [cores-for-tests](decisions/cores-for-tests.md) | Why does each test library have cores of its own, and what keeps a run from 20 minutes? |
@@ -184,6 +186,7 @@ These are the entries of [`measurements/`](measurements). Their raw data is in [
 
 | Entry | What was run |
 | --- | --- |
+| [a-thousand-machines](measurements/a-thousand-machines.md) | What does the first tenant's library wait and carry on hundreds of small workers? |
 | [ten-million](measurements/ten-million.md) | What does the whole of ten million documents carry, and what is full first? |
 | [where-the-time-goes](measurements/where-the-time-goes.md) | The peak beside its limit: which phases and which machines hold a read up? |
 | [peak-on-three-libraries](measurements/peak-on-three-libraries.md) | At `4d0bcc67`: is the wait with 6 down only a matter of capacity? |
@@ -215,6 +218,7 @@ Every review and audit here was made within the project, by someone who had not 
 | [a-long-search](measurements/a-long-search.md) | What did a hundred thousand further seeds find? |
 | [privacy-evidence](measurements/privacy-evidence.md) † | How is privacy tested, in the algebra and on the wire, and which leaks did that find? |
 | [checking-the-checkers](measurements/checking-the-checkers.md) | Would the tests notice a bug, and what had they been excusing? |
+| [the-long-tier](measurements/the-long-tier.md) | What of the long tier has run, and why did four tests fail under load? |
 | [test-times](measurements/test-times.md) | Where do the tests' minutes go, and why did some fail now and then? |
 | [audit](measurements/audit.md) † | What did seven rounds of checking the promises from outside find? |
 | [verdicts-until-4d0bcc67](measurements/verdicts-until-4d0bcc67.md) | What was the last verdict on each of the 91 promises, and on what evidence? |
