@@ -269,3 +269,11 @@ We guessed that the relays' intake set that capacity, since they asked for six s
 | One machine's memory was 2.5 times as slow. Fewer queries do not shorten its pass | Its operator must move it. `doctor` now names such a server |
 | A fifth of a server's cores does not scan, and half of that is the tunnel and the host | A real network would give about 0.5 of a core back |
 | With no scan, the p99 is set by second round trips | Try a lower price there, or fetch sooner |
+
+## With rows fetched in two steps
+
+### The questions
+
+1. What does a caseworker now wait on 40 servers of 8 cores, in turn with the build before? The kernel and the price of sums have changed, and one machine has no slow servers.
+2. Is a `traffic_price` of 0.45, which did best in one turn, better than 0.25?
+3. What do 12 slow servers cost, how fast do six wiped ones rebuild under the load, and what does an import of 1,000 documents a second cost readers? Those have only been simulated, or calculated.
