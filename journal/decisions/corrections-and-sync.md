@@ -25,6 +25,7 @@ And what a first sync finds may still be deleted, though not replaced. A name th
 A new device has no notes, so its puts ask the librarian to refuse a name that has a kept version. The price: after an `import`, or on a new machine, changed files take one `--overwrite`.
 A move leaves no version. So a new device published a memo again that had been moved into a collection, and with `--delete` it moved a renamed document back. For such a device's puts and moves the librarian now also looks for a move among the log's last 32,768 entries.
 A mark in the catalog, as a purge leaves, would last for ever, but every device would download one for each move. Reading the whole log can take minutes, which a commit cannot wait for.
+A first sync of 40,000 short files took the librarian 11.2 s of processor time, and 9.6 s with `--overwrite`, which asks nothing (one run each, on ten servers and a busy machine).
 
 Each put also says which snapshot it was decided on, so a correction that comes during the run is safe. A librarian looks back over 32,768 writes, so the listing is renewed every 10,000.
 Whether an unknown document has the file's bytes is asked of the librarian, by a put that no snapshot satisfies: the same bytes are left alone, and any others are refused.
