@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 
 use anyhow::{Result, bail, ensure};
 use lanternfold_client::{Client, Listed, Options, Profile};
-use lanternfold_intake::indexer::{Error, Goal, Indexer, PURGING, Report, Settings};
+use lanternfold_intake::indexer::{Error, Goal, Indexer, LEAST_SWEPT, PURGING, Report, Settings};
 use lanternfold_intake::pdf::Sandbox;
 use lanternfold_node::{cores, stop_signal};
 use lanternfold_protocol::catalog::Hands;
@@ -42,12 +42,15 @@ pub struct Index {
     /// Deal the index's lists into hands once they fill this many stripes
     #[arg(long, value_name = "STRIPES", default_value_t = Hands::LEAST_DEALT, help_heading = "For tests")]
     dealt_from: usize,
+    /// For a purge, sweep a large library's main part if it has this many blocks
+    #[arg(long, value_name = "BLOCKS", default_value_t = LEAST_SWEPT, help_heading = "For tests")]
+    swept_from: u32,
 }
 
 impl Index {
     pub fn run(self, session: &Session) -> Result<()> {
         let (profile, state) = (session.profile()?, session.state()?);
-        let mut indexer = indexer(&profile, &state)?.dealing_from(self.dealt_from);
+        let mut indexer = indexer(&profile, &state)?.dealing_from(self.dealt_from).sweeping_from(self.swept_from);
         if self.follow {
             start_logging();
             // On a thread of its own, so that a signal need not wait for a build. Stopping halfway does no harm.

@@ -182,15 +182,30 @@ impl Header {
     /// Everybody's shelves and the `chosen` collection's, from each part's directory.
     pub fn shelves(&self, directories: &[Bytes], chosen: u16, keys: &dyn Keys) -> Result<Vec<Shelf>, Unreadable> {
         let mut shelves = Vec::new();
-        for (part, (&Part { salt, .. }, directory)) in self.parts.iter().zip(directories).enumerate() {
-            let directory = Sealed::Directory { salt }.open(keys, EVERYBODY, directory)?;
-            let all: Vec<(u16, &[u8])> = postcard::from_bytes(&directory).map_err(|_| Unreadable::Format)?;
-            for (collection, sealed) in all.into_iter().filter(|it| [EVERYBODY, chosen].contains(&it.0)).take(2) {
-                let shelf = decode(&Sealed::Shelf { salt }.open(keys, collection, sealed)?)?;
-                shelves.push(Shelf { collection, part, salt, ..shelf });
-            }
+        for (at, (part, directory)) in self.parts.iter().zip(directories).enumerate() {
+            let own = part.shelves(directory, |collection| [EVERYBODY, chosen].contains(&collection), 2, keys)?;
+            shelves.extend(own.into_iter().map(|shelf| Shelf { part: at, ..shelf }));
         }
         Ok(shelves)
+    }
+}
+
+impl Part {
+    /// Those of the `wanted` collections, and no more than `most`.
+    pub(crate) fn shelves(
+        &self,
+        directory: &[u8],
+        wanted: impl Fn(u16) -> bool,
+        most: usize,
+        keys: &dyn Keys,
+    ) -> Result<Vec<Shelf>, Unreadable> {
+        let salt = self.salt;
+        let directory = Sealed::Directory { salt }.open(keys, EVERYBODY, directory)?;
+        let all: Vec<(u16, &[u8])> = postcard::from_bytes(&directory).map_err(|_| Unreadable::Format)?;
+        let open = |(collection, sealed)| {
+            Ok(Shelf { collection, salt, ..decode(&Sealed::Shelf { salt }.open(keys, collection, sealed)?)? })
+        };
+        all.into_iter().filter(|it| wanted(it.0)).take(most).map(open).collect()
     }
 }
 

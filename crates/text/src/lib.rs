@@ -6,7 +6,8 @@
 //! [`SearchPlan`] of a few blocks. It fetches them privately, and ranks on the device. If it holds no listing, it then
 //! fetches the [records](SearchPlan::record) of the best.
 //!
-//! An index has a *main* part, and may have smaller ones for the documents written since that was built.
+//! An index has a *main* part, and may have smaller ones for the documents written since that was built. A [`Sweep`]
+//! takes documents out of a main part without the texts of the others.
 
 #![warn(missing_docs)]
 
@@ -40,7 +41,7 @@ mod sums;
 mod text;
 mod words;
 
-pub use build::{Blocks, Builder, Built, Contents, Document, Fingerprints, Layout, Scratch, Source};
+pub use build::{Blocks, Builder, Built, Contents, Document, Fingerprints, Layout, Scratch, Source, Sweep};
 pub use cases::Case;
 pub use citations::{
     Citation, Cited, Docket, Parties, Volume, find_citations, find_dockets, find_typed_citations, split_citations,

@@ -18,6 +18,9 @@ const LEAST_SCORE_BITS: u8 = 6;
 const FEW_BITS: u32 = 4;
 /// The most that a term and a heading take.
 const HEADING_BYTES: usize = Term::BYTES + 18;
+/// A sweep cannot tell whether a struck document is among those that a page only counts. So that the count does not tell either,
+/// it is rounded down to steps, of which the list has at most so many.
+const STEPS_OF_A_COUNT: u32 = 64;
 
 /// A document, and BM25's factor for how often it has the term, in 256ths.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -88,7 +91,7 @@ impl Waiting {
                 scores: self.scores - listed.iter().map(|posting| u64::from(posting.score)).sum::<u64>(),
                 others: self.others.saturating_sub(listed.len() as u32),
             };
-            let list = write(&listed, &rest, bits);
+            let list = write(&listed, &rest, bits, rice_for(&listed));
             if list.len() <= room {
                 let mut listed = listed.iter().peekable();
                 let postings = self.postings.iter().filter(|it| listed.next_if_eq(it).is_none()).copied().collect();
@@ -119,9 +122,12 @@ fn best(postings: impl Iterator<Item = Posting> + Clone, mut most: usize) -> Vec
     postings.filter(has_place).collect()
 }
 
-fn write(listed: &[Posting], rest: &Waiting, score_bits: u8) -> Vec<u8> {
+fn rice_for(listed: &[Posting]) -> u32 {
     let mean_gap = listed.last().map_or(0, |last| last.document / listed.len() as u64).saturating_sub(1);
-    let rice = mean_gap.max(1).ilog2().min(31);
+    mean_gap.max(1).ilog2().min(31)
+}
+
+fn write(listed: &[Posting], rest: &Waiting, score_bits: u8, rice: u32) -> Vec<u8> {
     let (least_score, most) = listed.iter().map(|posting| posting.score).minmax().into_option().unwrap_or_default();
     let span_bits = u8::BITS - (most - least_score).leading_zeros();
     let dropped = u32::from(8 - score_bits).min(span_bits.saturating_sub(FEW_BITS));
@@ -137,7 +143,7 @@ fn write(listed: &[Posting], rest: &Waiting, score_bits: u8) -> Vec<u8> {
     let bits = bits.finish();
 
     let heading = Heading {
-        documents: rest.count + listed.len() as u32,
+        documents: (rest.count + listed.len() as u32).max(1),
         unlisted: rest.count,
         score_of_rest: (rest.scores / u64::from(rest.others.max(1))) as u8,
         least_score,
@@ -152,25 +158,63 @@ fn write(listed: &[Posting], rest: &Waiting, score_bits: u8) -> Vec<u8> {
 }
 
 /// The term's list, if this block has one.
-pub fn find(mut block: &[u8], wanted: Term) -> Option<List<'_>> {
-    loop {
-        let (term, rest) = block.split_at_checked(Term::BYTES)?;
+pub fn find(block: &[u8], wanted: Term) -> Option<List<'_>> {
+    each(block).find_map(|(term, list)| (term == wanted).then_some(list))
+}
+
+/// Those of a page, in the order of their terms.
+pub fn each(mut page: &[u8]) -> impl Iterator<Item = (Term, List<'_>)> {
+    std::iter::from_fn(move || {
+        let (&[a, b, c, d, e, f], rest) = page.split_first_chunk::<{ Term::BYTES }>()?;
         let (heading, rest) = postcard::take_from_bytes::<Heading>(rest).ok()?;
         let (bits, rest) = rest.split_at_checked(heading.bytes as usize).filter(|_| heading.documents > 0)?;
-        if term == &wanted.0.to_le_bytes()[..Term::BYTES] {
-            return Some(List { heading, bits });
+        page = rest;
+        Some((Term(u64::from_le_bytes([a, b, c, d, e, f, 0, 0])), List { heading, bits }))
+    })
+}
+
+/// A page without the lists that are not `wanted`, and with the documents' new numbers, which must be no further apart than the old.
+/// It is no longer than before, or else fits `room`. The lists of the cell `continued` began in an earlier page.
+pub fn sweep(
+    page: &[u8],
+    room: usize,
+    continued: Option<u32>,
+    wanted: impl Fn(Term) -> bool,
+    renumber: impl Fn(u64) -> Option<u64>,
+) -> Vec<u8> {
+    let written = |rice: fn(&Heading, &[Posting]) -> u32| {
+        let mut new = Vec::new();
+        for (term, list) in each(page).filter(|(term, _)| wanted(*term)) {
+            let listed = list.stored().filter_map(|it| Some(Posting { document: renumber(it.document)?, ..it }));
+            let (listed, heading) = (listed.collect_vec(), &list.heading);
+            let step = (heading.documents / STEPS_OF_A_COUNT).next_power_of_two();
+            let count = (heading.unlisted / step * step).max(heading.unlisted.min(1));
+            // Without its last piece a list would seem cut short.
+            if !listed.is_empty() || count > 0 || continued == Some(term.cell()) {
+                let rest =
+                    Waiting { term, postings: Vec::new(), count, scores: heading.score_of_rest.into(), others: 1 };
+                new.extend(write(&listed, &rest, 8 - (heading.widths >> 5), rice(heading, &listed)));
+            }
         }
-        block = rest;
-    }
+        new
+    };
+    // With its old parameter no list grows, but one that does not suit it shows that it has lost a document.
+    let as_if_new = Some(written(|_, listed| rice_for(listed))).filter(|new| new.len() <= room);
+    as_if_new.unwrap_or_else(|| written(|heading, _| u32::from(heading.widths & 31)))
 }
 
 impl<'a> List<'a> {
     /// Each listed document and its score from 0 to 1. They ascend, and the work is bounded by the list's bytes, whatever
     /// its heading claims.
     pub fn postings(&self) -> impl Iterator<Item = (u64, f64)> + use<'a> {
+        let half_a_step = f64::from(1 << (self.heading.widths >> 5)) / 2.0;
+        self.stored().map(move |Posting { document, score }| (document, (f64::from(score) + half_a_step) / 256.0))
+    }
+
+    /// The same, with zeros for the bits of a score that were dropped.
+    fn stored(&self) -> impl Iterator<Item = Posting> + use<'a> {
         let Heading { least_score, score_bits, widths, .. } = self.heading;
-        let (rice, score_bits, step) =
-            (u32::from(widths & 31), u32::from(score_bits.min(8)), f64::from(1 << (widths >> 5)));
+        let (rice, score_bits, dropped) = (u32::from(widths & 31), u32::from(score_bits.min(8)), widths >> 5);
         let (mut bits, mut next) = (BitReader::new(self.bits), 0);
         std::iter::from_fn(move || {
             let mut high = 0;
@@ -179,8 +223,7 @@ impl<'a> List<'a> {
             }
             let document = next + (high << rice | bits.take(rice)?);
             next = document + 1;
-            let score = (f64::from(least_score) + (bits.take(score_bits)? as f64 + 0.5) * step) / 256.0;
-            Some((document, score))
+            Some(Posting { document, score: least_score.saturating_add((bits.take(score_bits)? as u8) << dropped) })
         })
     }
 }
@@ -216,5 +259,32 @@ mod tests {
             prop_assert!(rest.values().all(|&score| score <= lowest));
             prop_assert!(find(&block, Term(8)).is_none());
         }
+
+        #[test]
+        fn a_swept_list_never_outgrows_its_page_and_its_scores_stay_as_they_were(
+            scores in prop::collection::btree_map(0..5000_u64, any::<u8>(), 1..800),
+            struck in prop::collection::btree_set(0..5000_u64, 0..2000),
+            room in 30..2000_usize,
+        ) {
+            let postings = scores.iter().map(|(&document, &score)| Posting { document, score });
+            let (page, _) = Waiting::new(Term(7), postings, 800, 5000).encode(8, room);
+            let renumber = |number| (!struck.contains(&number)).then(|| number - struck.range(..number).count() as u64);
+            let swept = sweep(&page, page.len(), Some(0), |_| true, renumber);
+            prop_assert!(swept.len() <= page.len());
+            let [old, new] = [&page, &swept].map(|page| find(page, Term(7)).unwrap());
+            let due = old.stored().filter_map(|it| Some(Posting { document: renumber(it.document)?, ..it }));
+            prop_assert!(new.stored().eq(due));
+            prop_assert_eq!(new.heading.unlisted > 0, old.heading.unlisted > 0);
+        }
+    }
+
+    #[test]
+    fn after_a_sweep_a_long_lists_count_hardly_ever_shows_whether_it_had_one_document_more() {
+        let swept = |count: u64| {
+            let postings = (0..count).map(|document| Posting { document, score: 9 });
+            let (page, _) = Waiting::new(Term(7), postings, 100, u32::MAX).encode(8, 100);
+            sweep(&page, 100, None, |_| true, Some)
+        };
+        assert_eq!((20_000..20_512).map(swept).dedup().count(), 2);
     }
 }

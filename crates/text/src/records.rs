@@ -17,8 +17,12 @@ impl SearchPlan {
         let shelf = &self.shelves[usize::from(found.shelf)];
         let (page, at) = shelf.place_of_record(found.number).ok_or(Unreadable::Format)?;
         let page = shelf.open(page, block, keys)?;
-        let take = |bytes| postcard::take_from_bytes::<&[u8]>(bytes).ok();
-        let mut records = std::iter::successors(take(&page), |(_, rest)| take(rest));
-        Ok(records.nth(at).ok_or(Unreadable::Format)?.0.into())
+        each(&page).nth(at).map(Vec::from).ok_or(Unreadable::Format)
     }
+}
+
+/// Those of a page. The zeros at its end give empty ones.
+pub(crate) fn each(page: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let take = |bytes| postcard::take_from_bytes::<&[u8]>(bytes).ok();
+    std::iter::successors(take(page), move |(_, rest)| take(rest)).map(|(record, _)| record)
 }

@@ -24,7 +24,7 @@ fn halves(record: &[u8]) -> (&str, &str) {
 fn add(index: &mut Index, memory: usize, documents: impl IntoIterator<Item = Document>, removed: &[(u16, &str)]) {
     let mut builder = builder(memory, true);
     documents.into_iter().for_each(|document| builder.add(&mut index.contents, &document).unwrap());
-    removed.iter().for_each(|&(collection, name)| builder.remove(&mut index.contents, collection, name).unwrap());
+    removed.iter().for_each(|&(collection, name)| _ = builder.remove(&mut index.contents, collection, name).unwrap());
     index.add_part(builder, LAYOUT, &Texts(|document: &Document| Text::new(halves(&document.record).1)));
 }
 

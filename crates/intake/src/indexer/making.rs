@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::{Instant, SystemTime};
 
@@ -24,7 +25,7 @@ const BATCH: usize = 1 << 18;
 /// Blocks that are in memory while they are stored.
 const BLOCKS_AT_ONCE: usize = 24 * 96;
 /// Rounds in a row that may bring no document before an update gives up.
-const FRUITLESS_ROUNDS: u32 = 3;
+pub const FRUITLESS_ROUNDS: u32 = 3;
 
 /// Several parts may be made at once.
 pub struct Maker {
@@ -36,6 +37,8 @@ pub struct Maker {
     pub doubts_cache: AtomicBool,
     /// A shelf whose lists fill so many stripes is dealt.
     pub dealt_from: AtomicUsize,
+    /// A large library's main part of so many blocks is swept for a purge.
+    pub swept_from: AtomicU32,
 }
 
 /// What a part is to be made of.
@@ -93,12 +96,22 @@ struct Wanted<'a> {
     waiter: Weak<()>,
 }
 
+impl Stored {
+    /// Of a main part. One that was swept has no more than it had, and so keeps its snapshot.
+    pub fn is_swept(&self) -> bool {
+        self.snapshot < self.generation.id.begun
+    }
+}
+
 impl Maker {
-    pub async fn read(&self, order: Order) -> Result<Draft, Error> {
-        let (catalog, names, began) = (order.catalog.clone(), order.names.clone(), SystemTime::now());
+    pub fn scratch(&self) -> Scratch {
+        Scratch { folder: self.cache.folder().into(), memory: Scratch::MEMORY }
+    }
+
+    pub async fn read(&self, mut order: Order) -> Result<Draft, Error> {
+        let (catalog, names, began) = (order.catalog.clone(), std::mem::take(&mut order.names), SystemTime::now());
         self.cache.mend().map_err(|error| self.failure(error))?;
-        let scratch = Scratch { folder: self.cache.folder().into(), memory: Scratch::MEMORY };
-        let builder = Builder::new(scratch, catalog.is_large());
+        let builder = Builder::new(self.scratch(), catalog.is_large());
         let (read, unread, cached) = (catalog.snapshot(), Vec::new(), Vec::new());
         let mut draft = Draft { order, builder, read, has_text: false, has_scans: false, unread, cached };
         let mut batch = BTreeMap::new();
@@ -112,14 +125,18 @@ impl Maker {
                 }
             }
         }
-        for name in &names {
-            match catalog.listed(name) {
-                Some(listed) => self.take(&mut draft, &mut batch, listed)?,
-                None => {
-                    let removed = draft.builder.remove(&mut draft.order.earlier, name.collection().0, name.as_str());
-                    removed.map_err(|error| self.failure(error))?
-                }
+        for name in names {
+            let Draft { builder, order, .. } = &mut draft;
+            if let Some(listed) = catalog.listed(&name) {
+                self.take(&mut draft, &mut batch, listed)?;
+            } else if !builder
+                .remove(&mut order.earlier, name.collection().0, name.as_str())
+                .map_err(|it| self.failure(it))?
+            {
+                // It may have been purged, and the others are kept on disk.
+                continue;
             }
+            draft.order.names.push(name);
         }
         self.read_batch(&mut draft, batch).await?;
         if draft.order.earlier.is_empty() {
@@ -263,7 +280,6 @@ impl Maker {
         }
         // The keyring is no older than the catalog, so no member who was removed before a write can open its words.
         let (hash, maker, keyring) = (builder.hash(&earlier), self.clone(), self.client.keyring());
-        let salt = id.begun << 32 | u64::from(id.nonce);
         let waiter = Arc::new(());
         let build = {
             let waiter = Arc::downgrade(&waiter);
@@ -271,22 +287,17 @@ impl Maker {
                 let wanted = Wanted { maker: &maker, keys: IndexKeys(&keyring), waiter };
                 // In one pool with a main part, each step of a recent part would wait for a whole batch of the other's.
                 let threads = rayon::ThreadPoolBuilder::new().build().map_err(io::Error::other)?;
-                threads.install(|| builder.finish(&mut earlier, layout, &wanted, &wanted, salt))
+                threads.install(|| builder.finish(&mut earlier, layout, &wanted, &wanted, salt_of(id)))
             }
         };
         let built = offload(build).await;
         let Built { part, mut blocks, contents } = built.map_err(|error| self.failure(error))?;
 
         let count = blocks.count();
-        let mut first = 0;
-        while first < count {
-            let are_dealt = blocks.is_dealt(first);
-            let alike = (first..count).take(BLOCKS_AT_ONCE).take_while(|&block| blocks.is_dealt(block) == are_dealt);
-            let end = first + alike.count() as u32;
-            let some = (first..end).map(|block| blocks.read(block).map(Into::into));
+        for (numbers, are_dealt) in batches_of_blocks(count, |block| blocks.is_dealt(block)) {
+            let some = numbers.clone().map(|block| blocks.read(block).map(Into::into));
             let some = some.collect::<io::Result<_>>().map_err(|error| self.failure(error))?;
-            self.client.admin().store_blocks(id, WriteId::random(), first, some, are_dealt).await?;
-            first = end;
+            self.client.admin().store_blocks(id, WriteId::random(), numbers.start, some, are_dealt).await?;
         }
         let tally = catalog.tally();
         let generation = Generation { id, blocks: count };
@@ -300,6 +311,22 @@ impl Maker {
     pub fn failure(&self, error: io::Error) -> Error {
         error.downcast().unwrap_or_else(|error| Error::Cache(self.cache.folder().into(), error))
     }
+}
+
+pub fn salt_of(id: GenerationId) -> u64 {
+    id.begun << 32 | u64::from(id.nonce)
+}
+
+/// The blocks that are stored together, and whether they are dealt.
+pub fn batches_of_blocks(count: u32, is_dealt: impl Fn(u32) -> bool) -> Vec<(Range<u32>, bool)> {
+    let (mut batches, mut first) = (Vec::new(), 0);
+    while first < count {
+        let are_dealt = is_dealt(first);
+        let alike = (first..count).take(BLOCKS_AT_ONCE).take_while(|&block| is_dealt(block) == are_dealt);
+        let end = first + alike.count() as u32;
+        batches.push((std::mem::replace(&mut first, end)..end, are_dealt));
+    }
+    batches
 }
 
 /// See [`Document::row`].

@@ -6,6 +6,7 @@
 //!
 //! Unless the index is small, an update builds only the recent part. Larger parts are made beside the updates, as
 //! [`Job`]s, so new documents go on being published during a purge. A restarted indexer goes on with the parts it has kept.
+//! A purge does not wait for a large library's main part to be built. That is swept first, and built later.
 
 mod cache;
 mod kept;
@@ -13,11 +14,13 @@ mod making;
 mod own;
 mod reaching;
 mod reading;
+mod sweeping;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use lanternfold_client::search::{IndexKeys, tally_of};
@@ -47,6 +50,12 @@ const MOST_RECENT: usize = 1000;
 const MOST_SINCE_MAIN: usize = 30_000;
 /// No recent part is made of more. They wait for a larger part, as in an import.
 const MOST_AT_AN_UPDATE: usize = 200_000;
+/// The usual size in blocks from which a main part is [swept](Indexer::sweeping_from). A smaller one is built within about a minute.
+pub const LEAST_SWEPT: u32 = 2048;
+/// Each purge stops the building of a main part. After so many changes it waits for one, or the middle part could grow for ever.
+const MOST_SINCE_SWEPT: usize = 2 * MOST_SINCE_MAIN;
+/// So it does after so many sweeps have failed, as they will if the library has lost a block.
+const MOST_FAILED_SWEEPS: usize = 2;
 
 /// Keeps one library's index up to date.
 pub struct Indexer {
@@ -122,6 +131,9 @@ pub enum Error {
     /// The index was brought up to date without the text of this PDF, and perhaps of others. The next update reads them again.
     #[error("the process that reads PDFs failed ({1}), so the index lacks the text of {0:?}; try again")]
     Unread(String, Arc<io::Error>),
+    /// The main part's blocks could not be opened or written again.
+    #[error("cannot sweep the index of the text: {0}")]
+    Sweep(io::Error),
     /// See [`Goal::ResealedWithScans`].
     #[error("the library has scans, and this machine has no Tesseract to read them")]
     Scans,
@@ -143,6 +155,7 @@ impl Indexer {
             cache,
             doubts_cache: false.into(),
             dealt_from: Hands::LEAST_DEALT.into(),
+            swept_from: LEAST_SWEPT.into(),
         });
         let (catalog, epochs, done, known, changed, own, lingering, obeyed) = Default::default();
         Ok(Self { maker, catalog, epochs, done, known, known_read: 0, changed, own, lingering, obeyed })
@@ -150,7 +163,13 @@ impl Indexer {
 
     /// Has it deal lists into [`Hands`] from so many stripes on, in place of the usual number, whenever it makes a main part.
     pub fn dealing_from(self, stripes: usize) -> Self {
-        self.maker.dealt_from.store(stripes, std::sync::atomic::Ordering::Relaxed);
+        self.maker.dealt_from.store(stripes, Relaxed);
+        self
+    }
+
+    /// Has it sweep a large library's main part for a purge from so many blocks on, in place of [`LEAST_SWEPT`].
+    pub fn sweeping_from(self, blocks: u32) -> Self {
+        self.maker.swept_from.store(blocks, Relaxed);
         self
     }
 
@@ -422,7 +441,11 @@ impl Indexer {
     /// Sees to the jobs, and makes a recent part if one is needed. Returns the number of new blocks if it has switched.
     async fn keep_up(&mut self, catalog: &Catalog) -> Result<Option<(usize, Unread)>, Error> {
         let mut unread = Vec::new();
-        let finished = self.own.as_mut().expect("it has a main part").finished_base(&mut unread)?;
+        // A swept part lacks all that the middle one has, and a recent part with as much would keep new documents waiting.
+        let since_main = self.changed_after(self.own.as_ref().expect("it has a main part").base[0].snapshot).count();
+        let needs_middle =
+            |main: &Stored| main.is_swept() && (MOST_RECENT + 1..=MOST_AT_AN_UPDATE).contains(&since_main);
+        let finished = self.own.as_mut().expect("it has a main part").finished_base(&mut unread, needs_middle)?;
         self.changed.extend(unread.into_iter().map(|(name, _)| (name, catalog.snapshot() + 1)));
         if finished.is_none() {
             self.start_jobs(catalog);
@@ -454,15 +477,32 @@ impl Indexer {
     fn start_jobs(&mut self, catalog: &Catalog) {
         let levels: &[usize] = if catalog.is_large() { &[MOST_SINCE_MAIN, MOST_RECENT] } else { &[MOST_RECENT] };
         for (level, &most) in levels.iter().enumerate() {
-            let own @ Own { base, jobs, dues, .. } = self.own.as_ref().expect("it has a main part");
+            let own @ Own { jobs, dues, .. } = self.own.as_ref().expect("it has a main part");
+            let base = own.next_main().map_or(&own.base[..], std::slice::from_ref);
             let is_owed = level == 0 && (dues.overtaken.is_some() || own.must_purge(self.maker.settings.purging));
-            if jobs[level].is_none() && (is_owed || self.has_changed_by(&base[level.min(base.len() - 1)], most)) {
-                // A large library's main part takes longer than that only to look its documents up.
-                let deadline = (!catalog.is_large()).then(|| Instant::now() + SWITCHING);
-                let job = Job::start(self.maker.clone(), Order { deadline, ..self.order(catalog, &base[..level]) });
-                self.own.as_mut().expect("it has a main part").jobs[level] = Some(job);
+            if jobs[level].is_some() || !is_owed && !self.has_changed_by(&base[level.min(base.len() - 1)], most) {
+                continue;
             }
+            let job = if level == 0 && dues.overtaken.is_some() && self.may_sweep(own, catalog) {
+                Job::sweep(self.maker.clone(), self.order(catalog, &base[..1]), base[0].clone())
+            } else {
+                // A large library's main part takes longer than that only to look its documents up.
+                let is_hurried = !catalog.is_large() || own.next_main().is_some();
+                let order = Order {
+                    deadline: is_hurried.then(|| Instant::now() + SWITCHING),
+                    ..self.order(catalog, &base[..level])
+                };
+                Job::build(self.maker.clone(), order, base[..level].first().map(|main| main.generation.id))
+            };
+            self.own.as_mut().expect("it has a main part").jobs[level] = Some(job);
         }
+    }
+
+    fn may_sweep(&self, Own { base, failed_sweeps, .. }: &Own, catalog: &Catalog) -> bool {
+        catalog.is_large()
+            && base[0].generation.blocks >= self.maker.swept_from.load(Relaxed)
+            && *failed_sweeps < MOST_FAILED_SWEEPS
+            && !self.has_changed_by(&base[0], MOST_SINCE_SWEPT)
     }
 
     /// Lets the indexes before this one go, once no search can be under way in them.
@@ -524,10 +564,12 @@ impl Indexer {
         if let Some(mut old) = self.own.take() {
             new.jobs = [0, 1].map(|level| old.jobs[level].take_if(|_| go_on[level]));
             new.dues = old.dues;
+            new.failed_sweeps = if has_same_main { old.failed_sweeps } else { 0 };
         }
-        let outdated_since = new.dues.outdated_since.filter(|_| has_same_main);
+        let is_swept = new.base[0].is_swept();
+        let outdated_since = new.dues.outdated_since.filter(|_| has_same_main || is_swept);
         new.dues = Dues {
-            outdated_since: has_outdated.then(|| outdated_since.unwrap_or_else(SystemTime::now)),
+            outdated_since: (has_outdated || is_swept).then(|| outdated_since.unwrap_or_else(SystemTime::now)),
             overtaken: new.dues.overtaken.filter(|&since| new.base[0].generation.id.begun < since),
         };
         self.maker.kept.note(new.switched, new.dues);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use super::making::{Maker, Order, Stored};
-use super::{Error, Unread};
+use super::{Error, LOOKING, Unread};
 
 pub struct Own {
     pub switched: u64,
@@ -25,12 +25,14 @@ pub struct Own {
     pub dues: Dues,
     /// What the index listed when it became its own, and what it has tried to switch to since.
     pub listed: BTreeSet<GenerationId>,
+    /// How many sweeps of its main part have failed.
+    pub failed_sweeps: usize,
 }
 
 /// Why a new main part is needed, however little has changed.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Dues {
-    /// Since when the base has held the words of a removed document.
+    /// Since when the base has held the words of a removed document, or the traces that a sweep leaves of them.
     pub outdated_since: Option<SystemTime>,
     /// Whoever overtook it at this snapshot waits for an index that is wholly made since.
     pub overtaken: Option<u64>,
@@ -39,16 +41,25 @@ pub struct Dues {
 /// A part that is being made on a thread of its own. Dropping this stops it.
 pub struct Job {
     pub id: GenerationId,
+    task: Task,
     outcome: oneshot::Receiver<Result<(Stored, Unread), Error>>,
     /// It stays here until a switch has succeeded, since it may have taken hours.
     made: Option<Stored>,
+}
+
+/// What a [`Job`] does.
+#[derive(Clone, Copy, PartialEq)]
+enum Task {
+    /// It builds a part from texts, which may be to follow this main part.
+    Building(Option<GenerationId>),
+    Sweeping,
 }
 
 impl Own {
     pub fn new(index: &TextIndex, base: Vec<Stored>, recent: Option<Stored>) -> Self {
         let (switched_at, previous, jobs, dues) = Default::default();
         let (switched, listed) = (index.switched, index.generations.iter().map(|generation| generation.id).collect());
-        Self { switched, switched_at, base, recent, previous, jobs, dues, listed }
+        Self { switched, switched_at, base, recent, previous, jobs, dues, listed, failed_sweeps: 0 }
     }
 
     pub fn parts(&self) -> impl Iterator<Item = &Stored> {
@@ -89,20 +100,31 @@ impl Own {
         self.dues.outdated_since.is_some_and(|since| since.elapsed().is_ok_and(|held| held > purging))
     }
 
-    /// The new base, if a job has finished. It tells once of the documents that the job could not read.
-    pub fn finished_base(&mut self, unread: &mut Unread) -> Result<Option<Vec<Stored>>, Error> {
-        for level in 0..self.jobs.len() {
-            let Some(job) = &mut self.jobs[level] else { continue };
-            match job.poll(unread) {
-                Ok(None) => {}
-                Ok(Some(part)) => return Ok(Some([&self.base[..level], &[part]].concat())),
-                Err(error) => {
-                    self.jobs[level] = None;
-                    return Err(error);
-                }
-            }
-        }
-        Ok(None)
+    /// The main part that has been made, and is not in use yet.
+    pub fn next_main(&self) -> Option<&Stored> {
+        self.jobs[0].as_ref()?.made.as_ref()
+    }
+
+    /// The new base, if a job has finished. A main part that `needs_middle` waits for one that follows it.
+    /// It tells once of the documents that a job could not read.
+    pub fn finished_base(
+        &mut self,
+        unread: &mut Unread,
+        needs_middle: impl Fn(&Stored) -> bool,
+    ) -> Result<Option<Vec<Stored>>, Error> {
+        self.poll(0, unread)?;
+        let main = self.next_main().unwrap_or(&self.base[0]).clone();
+        self.jobs[1].take_if(|job| job.task != Task::Building(Some(main.generation.id)));
+        self.poll(1, unread)?;
+        let middle = self.jobs[1].as_ref().and_then(|job| job.made.clone());
+        let is_ready = middle.is_some() || self.next_main().is_some() && !needs_middle(&main);
+        Ok(is_ready.then(|| [main].into_iter().chain(middle).collect()))
+    }
+
+    fn poll(&mut self, level: usize, unread: &mut Unread) -> Result<(), Error> {
+        self.jobs[level].as_mut().map_or(Ok(()), |job| job.poll(unread)).inspect_err(|_| {
+            self.failed_sweeps += usize::from(self.jobs[level].take().is_some_and(|job| job.task == Task::Sweeping));
+        })
     }
 
     /// For each level, whether its job goes on beside this base. A middle part is of no use without its own main part.
@@ -114,23 +136,37 @@ impl Own {
 }
 
 impl Job {
-    pub fn start(maker: Arc<Maker>, order: Order) -> Self {
-        let (id, (mut sender, outcome)) = (GenerationId::random(order.catalog.snapshot()), oneshot::channel());
-        let runtime = tokio::runtime::Handle::current();
+    /// For the part that follows `main`, or else a main part.
+    pub fn build(maker: Arc<Maker>, order: Order, main: Option<GenerationId>) -> Self {
+        let id = GenerationId::random(order.catalog.snapshot());
+        Self::start(id, Task::Building(main), async move || {
+            let mut draft = maker.read(order).await?;
+            let unread = std::mem::take(&mut draft.unread);
+            Ok((maker.store(draft, id).await?, unread))
+        })
+    }
+
+    pub fn sweep(maker: Arc<Maker>, order: Order, main: Stored) -> Self {
+        // The update that starts it goes on to cache new texts, and files are dated by a clock that lags a little.
+        let (id, before) = (GenerationId::random(order.catalog.snapshot()), SystemTime::now() - LOOKING / 100);
+        Self::start(id, Task::Sweeping, async move || Ok((maker.sweep(main, order, before, id).await?, Vec::new())))
+    }
+
+    fn start(
+        id: GenerationId,
+        task: Task,
+        make: impl AsyncFnOnce() -> Result<(Stored, Unread), Error> + Send + 'static,
+    ) -> Self {
+        let ((mut sender, outcome), runtime) = (oneshot::channel(), tokio::runtime::Handle::current());
         std::thread::spawn(move || {
-            let make = async {
-                let mut draft = maker.read(order).await?;
-                let unread = std::mem::take(&mut draft.unread);
-                Ok((maker.store(draft, id).await?, unread))
-            };
             runtime.block_on(async {
                 tokio::select! {
-                    outcome = make => drop(sender.send(outcome)),
+                    outcome = make() => drop(sender.send(outcome)),
                     () = sender.closed() => {}
                 }
             });
         });
-        Self { id, outcome, made: None }
+        Self { id, task, outcome, made: None }
     }
 
     /// Whether it has ended since it was last polled.
@@ -138,14 +174,18 @@ impl Job {
         !self.outcome.is_empty()
     }
 
-    fn poll(&mut self, unread: &mut Unread) -> Result<Option<Stored>, Error> {
+    fn poll(&mut self, unread: &mut Unread) -> Result<(), Error> {
         if self.made.is_none() {
             match self.outcome.try_recv() {
-                Ok(outcome) => (self.made, *unread) = outcome.map(|(part, unread)| (Some(part), unread))?,
+                Ok(outcome) => {
+                    let (part, left) = outcome?;
+                    self.made = Some(part);
+                    unread.extend(left);
+                }
                 Err(oneshot::error::TryRecvError::Empty) => {}
                 Err(oneshot::error::TryRecvError::Closed) => panic!("making a part has panicked"),
             }
         }
-        Ok(self.made.clone())
+        Ok(())
     }
 }

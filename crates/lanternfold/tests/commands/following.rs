@@ -4,13 +4,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::path::Path;
 use std::process::Stdio;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
 use lanternfold_client::search::{Hit, SearchRequest, TextPage};
-use lanternfold_client::{About, Client, Details, Fields, Generation, Name, Options, Profile};
-use lanternfold_intake::indexer::{Goal, Indexer, PURGING};
+use lanternfold_client::{About, Client, Details, Fields, Generation, Listed, Name, Options, Profile};
+use lanternfold_intake::indexer::{Error, Goal, Indexer, PURGING};
+use lanternfold_protocol::catalog::WriteId;
 use rand::prelude::*;
 
 use crate::text::Small;
@@ -175,6 +178,95 @@ async fn of_two_followers_with_one_main_part_one_gives_way_so_that_a_purge_ends(
     }
 }
 
+/// Returns once the index is made since a purge would have asked for that.
+async fn until_purged(admin: &Client, indexer: &mut Indexer) {
+    let (since, deadline) = (admin.admin().overtake_indexers().await.unwrap(), Instant::now() + PATIENCE);
+    while !admin.steps().text_index().await.unwrap().is_made_since(since) {
+        indexer.update(Goal::Following).await.unwrap();
+        assert!(Instant::now() < deadline);
+    }
+}
+
+fn has_file_with(folder: &Path, words: &str) -> bool {
+    fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).any(|path| match fs::read(&path) {
+        Ok(bytes) => String::from_utf8_lossy(&bytes).contains(words),
+        Err(_) => has_file_with(&path, words),
+    })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_purge_waits_only_for_a_sweep_which_needs_no_text_and_the_main_part_is_built_later() {
+    let (small, cache) = (Small::start_with(Some(0)).await, "cache");
+    let (admin, folder) = (small.admins_client(), small.user.path(cache));
+    let looked_at = Arc::new(Mutex::new(BTreeSet::new()));
+    let follower = |purging| {
+        let looked_at = looked_at.clone();
+        let note = move |listed: &Listed| (looked_at.lock().unwrap().insert(listed.name.to_owned()), false).1;
+        small.indexer_ignoring(cache, purging, note).dealing_from(1).sweeping_from(0)
+    };
+    let texts = || fs::read_dir(&folder).unwrap().filter(|it| it.as_ref().unwrap().file_name().len() == 64).count();
+    small.put("sealed matter".into(), "juvenile record").await;
+    let mut indexer = follower(PURGING);
+    indexer.update(Goal::Following).await.unwrap();
+    assert!(has_file_with(&folder, "sealed matter") && texts() == 51);
+    looked_at.lock().unwrap().clear();
+
+    small.writer.delete(Name::new("sealed matter").unwrap()).await.unwrap();
+    small.put("case 2".into(), "replaced").await;
+    until_purged(&admin, &mut indexer).await;
+    assert!(!has_file_with(&folder, "sealed matter") && texts() == 50);
+    assert!(small.found("juvenile c2w5").await.is_empty());
+    assert_eq!([small.found("replaced").await, small.found("c3w5").await], [["case 2"], ["case 3"]]);
+    assert_eq!(*looked_at.lock().unwrap(), ["case 2".into()].into());
+
+    // With so many changes the swept part is published together with a middle one.
+    drop(indexer);
+    let mut indexer = follower(PURGING);
+    let puts = futures::stream::iter(0..1001).map(|at| small.put(format!("note {at}"), ""));
+    puts.buffer_unordered(100).count().await;
+    small.writer.delete(Name::new("case 3").unwrap()).await.unwrap();
+    until_purged(&admin, &mut indexer).await;
+    let [main, middle, ..] = generations(&admin).await[..] else { panic!("there is no middle part") };
+    small.put("late".into(), "eviction").await;
+    indexer.update(Goal::Following).await.unwrap();
+    assert!(generations(&admin).await[..2] == [main, middle] && !looked_at.lock().unwrap().contains("case 1"));
+    assert_eq!([small.found("eviction c3w5").await, small.found("c4w5").await], [["late"], ["case 4"]]);
+
+    drop(indexer);
+    let (mut indexer, deadline) = (follower(Duration::ZERO), Instant::now() + PATIENCE);
+    while generations(&admin).await[0] == main {
+        indexer.update(Goal::Following).await.unwrap();
+        assert!(Instant::now() < deadline);
+    }
+    assert!(looked_at.lock().unwrap().contains("case 1"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_main_part_whose_blocks_cannot_be_swept_is_built_for_a_purge() {
+    let small = Small::start_with(Some(0)).await;
+    let admin = small.admins_client();
+    drop(restart(&small, "cache").await);
+    // The index gets blocks that do not open, and the indexer's tables are taken for theirs.
+    let (index, old) = (admin.steps().text_index().await.unwrap(), generations(&admin).await[0]);
+    let blocks = vec![vec![7; 100].into(); old.blocks as usize];
+    let new = admin.admin().store_generation(WriteId::random(), blocks).await.unwrap();
+    admin.admin().switch_text_index(WriteId::random(), &index, index.header.clone(), vec![new]).await.unwrap();
+    let [from, to] = [old, new].map(|it| small.user.path(&format!("cache/parts/{}-{}", it.id.begun, it.id.nonce)));
+    fs::rename(from, to).unwrap();
+
+    small.writer.delete(Name::new("case 2").unwrap()).await.unwrap();
+    let (since, deadline) = (admin.admin().overtake_indexers().await.unwrap(), Instant::now() + PATIENCE);
+    let (mut indexer, mut failures) = (small.indexer("cache", PURGING).sweeping_from(0), 0);
+    while !admin.steps().text_index().await.unwrap().is_made_since(since) {
+        match indexer.update(Goal::Following).await {
+            Err(Error::Sweep(_)) => failures += 1,
+            outcome => drop(outcome.unwrap()),
+        }
+        assert!(Instant::now() < deadline);
+    }
+    assert_eq!((failures, small.found("c2w5 c3w5").await), (2, vec!["case 3".into()]));
+}
+
 /// A library of real processes, and what it should hold.
 struct Story {
     indexer: Option<Running>,
@@ -183,6 +275,8 @@ struct Story {
     user: User,
     writer: Client,
     is_large: bool,
+    /// Whether the indexer sweeps a main part of any size.
+    sweeps: bool,
     dice: StdRng,
     documents: BTreeMap<String, Modelled>,
     texts: usize,
@@ -195,13 +289,13 @@ struct Modelled {
 }
 
 impl Story {
-    async fn begin(seed: u64, is_large: bool) -> Self {
+    async fn begin(seed: u64, is_large: bool, sweeps: bool) -> Self {
         let (mut user, size) = (User::new(), if is_large { " --large-from 0" } else { "" });
         let up = format!("--documents 0 --servers 10 --slot-bytes 8192 --settling-ms 0 --port {}{size}", free_ports());
         user.up(&Vec::from_iter(up.split(' ')));
         let writer = Client::open(&Profile::load(user.library("writer.toml")).unwrap(), Options::forgetful()).unwrap();
         let (dice, documents) = (StdRng::seed_from_u64(seed), BTreeMap::new());
-        let mut story = Self { indexer: None, purge: None, user, writer, is_large, dice, documents, texts: 0 };
+        let mut story = Self { indexer: None, purge: None, user, writer, is_large, sweeps, dice, documents, texts: 0 };
         // With fewer words the whole index would be made anew at every update.
         for _ in 0..60 {
             story.put(None).await;
@@ -219,7 +313,8 @@ impl Story {
         if let Some(mut old) = self.indexer.take() {
             assert!(old.0.try_wait().unwrap().is_none(), "the indexer has ended by itself");
         }
-        self.indexer = Some(self.as_admin("indexer", &["index", "--follow"]));
+        let options: &[&str] = if self.sweeps { &["--swept-from", "0"] } else { &[] };
+        self.indexer = Some(self.as_admin("indexer", &[&["index", "--follow"], options].concat()));
     }
 
     fn any_name(&mut self) -> String {
@@ -281,6 +376,23 @@ impl Story {
         assert!(self.writer.steps().text_index().await.unwrap().is_made_since(snapshot + 1));
     }
 
+    /// Asks the indexer what a purge does, and returns the snapshot that did. In so small a library the command would be done first.
+    async fn begin_sweep(&mut self) -> u64 {
+        let name = self.any_name();
+        self.writer.delete(Name::new(&name).unwrap()).await.unwrap();
+        self.documents.remove(&name);
+        let admin = Client::open(&Profile::load(self.user.library("admin.toml")).unwrap(), Options::forgetful());
+        admin.unwrap().admin().overtake_indexers().await.unwrap()
+    }
+
+    async fn end_sweep(&self, since: u64) {
+        let deadline = Instant::now() + PATIENCE;
+        while !self.writer.steps().text_index().await.unwrap().is_made_since(since) {
+            assert!(Instant::now() < deadline, "the sweep did not end");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+
     /// Waits until the index says that it has everything, and then takes it at its word.
     async fn catch_up(&mut self) {
         let (written, deadline) = (self.writer.refresh().await.unwrap(), Instant::now() + PATIENCE);
@@ -326,12 +438,15 @@ impl Story {
     }
 }
 
-async fn tell(usual: u64, is_large: bool) {
+fn seeds(usual: u64) -> impl Iterator<Item = u64> {
     let chosen = std::env::var("SEEDS").unwrap_or(usual.to_string());
     let ends = Vec::from_iter(chosen.split("..").map(|end| end.parse::<u64>().expect("SEEDS is a number, or a range")));
-    for seed in ends[0]..ends.get(1).copied().unwrap_or(ends[0] + 1) {
-        eprintln!("seed {seed}");
-        let mut story = Story::begin(seed, is_large).await;
+    (ends[0]..ends.get(1).copied().unwrap_or(ends[0] + 1)).inspect(|seed| eprintln!("seed {seed}"))
+}
+
+async fn tell(usual: u64, is_large: bool) {
+    for seed in seeds(usual) {
+        let mut story = Story::begin(seed, is_large, false).await;
         story.catch_up().await;
         for round in 0..4 {
             let has_purge = round % 2 == 1;
@@ -357,4 +472,26 @@ async fn every_search_of_a_small_library_agrees_with_a_scan_through_writes_purge
 #[tokio::test(flavor = "multi_thread")]
 async fn every_search_of_a_large_library_agrees_with_a_scan_through_writes_purges_and_kills() {
     tell(2, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_search_of_a_swept_index_agrees_with_a_scan_through_writes_sweeps_and_kills() {
+    for seed in seeds(3) {
+        let (mut story, mut sweeps) = (Story::begin(seed, true, true).await, 0);
+        story.catch_up().await;
+        for _ in 0..3 {
+            let (old, since) = (generations(&story.writer).await[0], story.begin_sweep().await);
+            for _ in 0..10 {
+                story.step().await;
+            }
+            story.end_sweep(since).await;
+            // Only its directory may take a block less.
+            sweeps += usize::from((old.blocks - 1..=old.blocks).contains(&generations(&story.writer).await[0].blocks));
+            story.catch_up().await;
+        }
+        assert_eq!(sweeps, 3);
+        story.begin_purge().await;
+        story.end_purge().await;
+        story.catch_up().await;
+    }
 }

@@ -6,7 +6,7 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 
 use bytes::Bytes;
 
-use crate::header::{Directory, EVERYBODY, Keys, Part, Sealed, Shelf, encode};
+use crate::header::{Directory, EVERYBODY, Keys, Part, Sealed, Shelf, Unreadable, encode};
 
 /// The sealed blocks of one part.
 pub struct Blocks {
@@ -68,9 +68,14 @@ impl Blocks {
     }
 }
 
+/// The most that a page holds.
+pub fn page_bytes(block_bytes: usize, keys: &dyn Keys) -> Result<usize, Unreadable> {
+    Ok(block_bytes - Sealed::Header.seal(keys, EVERYBODY, &[])?.len())
+}
+
 impl<'a> Binder<'a> {
     pub fn new(file: File, block_bytes: usize, keys: &'a dyn Keys, salt: u64) -> io::Result<Self> {
-        let page_bytes = block_bytes - Sealed::Header.seal(keys, EVERYBODY, &[]).map_err(io::Error::other)?.len();
+        let page_bytes = page_bytes(block_bytes, keys).map_err(io::Error::other)?;
         let blocks = Blocks { file, block_bytes, lengths: Vec::new(), dealt: BTreeMap::new() };
         let (held, first, shared, directory, fence_bytes) = Default::default();
         Ok(Self { blocks, keys, salt, page_bytes, held, first, shared, directory, fence_bytes })
@@ -107,8 +112,13 @@ impl<'a> Binder<'a> {
             (self.shared, shelf.first_block, shelf.packed) = (Some(block), block, Some(start..start + sealed.len()));
             self.blocks.append(block, &sealed)?;
         }
+        self.describe(&shelf)
+    }
+
+    /// Adds it to the directory.
+    pub fn describe(&mut self, shelf: &Shelf) -> io::Result<()> {
         self.fence_bytes += encode(&shelf.fences).len() as u32;
-        let sealed = self.seal(Sealed::Shelf { salt: self.salt }, shelf.collection, &encode(&shelf))?;
+        let sealed = self.seal(Sealed::Shelf { salt: self.salt }, shelf.collection, &encode(shelf))?;
         self.directory.push((shelf.collection, sealed.into()));
         Ok(())
     }

@@ -7,6 +7,7 @@ mod postings;
 mod runs;
 mod scratch;
 mod shelf;
+mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -22,6 +23,7 @@ use self::citing::{Authorities, strangers};
 pub use self::scratch::Scratch;
 use self::scratch::{Sorter, Table};
 use self::shelf::ShelfBuilder;
+pub use self::sweep::Sweep;
 use crate::cases::{Case, Known};
 use crate::header::{EVERYBODY, Keys, Part, Shelf, encode};
 use crate::text::{Extent, Text};
@@ -174,15 +176,14 @@ impl Builder {
         self.documents.insert(&[&collection.to_be_bytes(), &order, &serial.to_be_bytes()], document)
     }
 
-    /// No name may be both added and removed.
-    pub fn remove(&mut self, earlier: &mut [Contents], collection: u16, name: &str) -> io::Result<()> {
-        if let Some((part, number, old)) = Contents::locate(earlier, collection, name)? {
-            let Collection { totals, outdated } = self.collection(earlier, collection);
-            if outdated[part].insert(number) {
-                totals.count(&old, u64::wrapping_sub);
-            }
+    /// Returns whether those parts have it. No name may be both added and removed.
+    pub fn remove(&mut self, earlier: &mut [Contents], collection: u16, name: &str) -> io::Result<bool> {
+        let Some((part, number, old)) = Contents::locate(earlier, collection, name)? else { return Ok(false) };
+        let Collection { totals, outdated } = self.collection(earlier, collection);
+        if outdated[part].insert(number) {
+            totals.count(&old, u64::wrapping_sub);
         }
-        Ok(())
+        Ok(true)
     }
 
     fn collection(&mut self, earlier: &[Contents], collection: u16) -> &mut Collection {

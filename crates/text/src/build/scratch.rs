@@ -144,6 +144,24 @@ impl<V: DeserializeOwned> Table<V> {
         Ok(Self(cursor(file)?, PhantomData))
     }
 
+    /// A copy with what `revise` makes of each value, under the same keys.
+    pub fn revised(&self, scratch: &Scratch, revise: impl Fn(V) -> Option<V>) -> io::Result<Self>
+    where
+        V: Serialize,
+    {
+        let mut old = self.0.clone();
+        old.reset();
+        let write = |writer: &mut Writer<_>| {
+            while let Some((key, value)) = old.move_on_next().map_err(io::Error::other)? {
+                if let Some(value) = revise(postcard::from_bytes(value).map_err(io::Error::other)?) {
+                    writer.insert(key, postcard::to_stdvec(&value).expect("a vector grows"))?;
+                }
+            }
+            Ok(())
+        };
+        Ok(Self(scratch.written(write)?, PhantomData))
+    }
+
     /// Those whose keys begin so.
     pub fn under(&mut self, prefix: Vec<u8>) -> impl Iterator<Item = io::Result<V>> {
         let mut is_first = true;

@@ -9,7 +9,7 @@ mod pages;
 
 use std::ops::RangeInclusive;
 
-pub use self::pages::{Fences, fullest_page, in_chunks, paginate, read};
+pub use self::pages::{Fences, fullest_page, in_chunks, paginate, read, sweep};
 use crate::hashes::{Term, mix};
 use crate::words;
 

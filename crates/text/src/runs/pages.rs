@@ -17,6 +17,10 @@ const MOST_IN_A_PAGE: usize = 1 << 16;
 const MOST_IN_A_CHUNK: usize = 1024;
 /// So many are encoded together, for the processors to share.
 const CHUNKS_AT_ONCE: usize = 512;
+/// One byte in so many is left free. A chunk that a sweep takes an entry out of may come out a few bytes longer.
+const BYTES_FOR_A_SPARE: usize = 1024;
+/// No key has a fence as high.
+const BEYOND_ALL_KEYS: u64 = 1 << 52;
 
 /// For each page but the first, twice the key from which it has the entries, and 1 more if the page before has some of that key.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -45,6 +49,21 @@ impl From<Fences> for Steps {
 }
 
 impl Fences {
+    /// Between pages with these keys, or with none.
+    pub fn between(pages: &[Option<RangeInclusive<u64>>]) -> Self {
+        let (mut fences, mut last_key) = (Vec::new(), 0);
+        for (at, keys) in pages.iter().enumerate().filter_map(|(at, keys)| Some((at, keys.as_ref()?))) {
+            fences.resize(at, fence(std::mem::replace(&mut last_key, *keys.end()), *keys.start()));
+        }
+        fences.resize(pages.len() - 1, BEYOND_ALL_KEYS);
+        Self(fences)
+    }
+
+    /// How many pages there are.
+    pub fn count(&self) -> u32 {
+        self.0.len() as u32 + 1
+    }
+
     /// The pages that may have these keys. It takes as many steps for any.
     pub fn pages(&self, keys: RangeInclusive<u64>) -> RangeInclusive<u32> {
         let page = |place: u64| self.0.partition_point(|&fence| fence <= place) as u32;
@@ -58,14 +77,13 @@ pub fn paginate(
     page_bytes: usize,
     mut take: impl FnMut(Vec<u8>) -> io::Result<()>,
 ) -> io::Result<Fences> {
-    let most = (page_bytes.saturating_sub(HEADING_BYTES) / ENTRY_BYTES).clamp(1, MOST_IN_A_CHUNK);
+    let (most, room) = (most_in_a_chunk(page_bytes), page_bytes - page_bytes / BYTES_FOR_A_SPARE);
     let (mut page, mut count, mut last_key, mut fences) = (Vec::new(), 0, 0, Vec::new());
     for batch in &cut(entries, most).chunks(CHUNKS_AT_ONCE) {
         let batch = batch.collect_vec();
         for (entries, chunk) in batch.iter().zip(batch.par_iter().map(|it| chunks::encode(it)).collect::<Vec<_>>()) {
-            if page.len() + chunk.len() > page_bytes || count + entries.len() > MOST_IN_A_PAGE {
-                let key = entries[0].key;
-                fences.push((key ^ last_key).checked_ilog2().map_or(2 * key + 1, |bit| 2 * (key >> bit << bit)));
+            if page.len() + chunk.len() > room || count + entries.len() > MOST_IN_A_PAGE {
+                fences.push(fence(last_key, entries[0].key));
                 take(std::mem::take(&mut page))?;
                 count = 0;
             }
@@ -74,6 +92,33 @@ pub fn paginate(
         }
     }
     take(page).map(|()| Fences(fences))
+}
+
+fn most_in_a_chunk(page_bytes: usize) -> usize {
+    (page_bytes.saturating_sub(HEADING_BYTES) / ENTRY_BYTES).clamp(1, MOST_IN_A_CHUNK)
+}
+
+/// Between a page that ends with one key and a page that begins with the other.
+fn fence(last_key: u64, key: u64) -> u64 {
+    (key ^ last_key).checked_ilog2().map_or(2 * key + 1, |bit| 2 * (key >> bit << bit))
+}
+
+/// A page with the documents' new numbers, and the keys that it then has. Very rarely it is longer than `page_bytes`.
+pub fn sweep(
+    page: &[u8],
+    page_bytes: usize,
+    renumber: impl Fn(u64) -> Option<u64>,
+) -> (Vec<u8>, Option<RangeInclusive<u64>>) {
+    let renumbered = |entry: Entry| Some(Entry { document: renumber(entry.document)?, ..entry });
+    let left = chunks_of(page).map(|chunk| chunk.entries().into_iter().filter_map(renumbered).collect_vec());
+    let left = left.filter(|entries| !entries.is_empty()).collect_vec();
+    // A chunk that ends elsewhere than it would in a new page shows that it has lost an entry.
+    let mut new =
+        cut(left.iter().flatten().copied(), most_in_a_chunk(page_bytes)).map(|it| chunks::encode(&it)).concat();
+    if new.len() > page_bytes {
+        new = left.iter().map(|entries| chunks::encode(entries)).concat();
+    }
+    (new, left.first().zip(left.last()).map(|(first, last)| first[0].key..=last[last.len() - 1].key))
 }
 
 /// These entries ascend. Each of the chunks can be read as a page.
@@ -93,16 +138,19 @@ fn cut(entries: impl Iterator<Item = Entry>, most: usize) -> impl Iterator<Item 
 }
 
 /// Those of a page's entries that have these keys, ascending. The work is bounded, whatever its chunks claim.
-pub fn read(mut page: &[u8], keys: RangeInclusive<u64>) -> impl Iterator<Item = Entry> {
+pub fn read(page: &[u8], keys: RangeInclusive<u64>) -> impl Iterator<Item = Entry> {
+    let (first, last) = keys.clone().into_inner();
+    let near = chunks_of(page).filter(move |chunk| first <= *chunk.keys().end() && *chunk.keys().start() <= last);
+    near.flat_map(|chunk| chunk.entries()).filter(move |entry| keys.contains(&entry.key))
+}
+
+fn chunks_of(mut page: &[u8]) -> impl Iterator<Item = Chunk<'_>> {
     let mut left = MOST_IN_A_PAGE;
-    let all = std::iter::from_fn(move || {
+    std::iter::from_fn(move || {
         let (chunk, rest) = postcard::take_from_bytes::<Chunk>(page).ok().filter(|(chunk, _)| chunk.count > 0)?;
         (page, left) = (rest, left.checked_sub(chunk.count.into())?);
         Some(chunk)
-    });
-    let (first, last) = keys.clone().into_inner();
-    let near = all.filter(move |chunk| first <= *chunk.keys().end() && *chunk.keys().start() <= last);
-    near.flat_map(|chunk| chunk.entries()).filter(move |entry| keys.contains(&entry.key))
+    })
 }
 
 /// Made up, of two common words that go on in 256 ways, and of as many documents as there can be.
