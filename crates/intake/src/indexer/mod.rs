@@ -131,7 +131,7 @@ pub enum Error {
     /// The index was brought up to date without the text of this PDF, and perhaps of others. The next update reads them again.
     #[error("the process that reads PDFs failed ({1}), so the index lacks the text of {0:?}; try again")]
     Unread(String, Arc<io::Error>),
-    /// The main part's blocks could not be opened or written again.
+    /// The main part's blocks could not be read, opened or encoded again.
     #[error("cannot sweep the index of the text: {0}")]
     Sweep(io::Error),
     /// See [`Goal::ResealedWithScans`].

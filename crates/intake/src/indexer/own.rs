@@ -122,8 +122,10 @@ impl Own {
     }
 
     fn poll(&mut self, level: usize, unread: &mut Unread) -> Result<(), Error> {
-        self.jobs[level].as_mut().map_or(Ok(()), |job| job.poll(unread)).inspect_err(|_| {
-            self.failed_sweeps += usize::from(self.jobs[level].take().is_some_and(|job| job.task == Task::Sweeping));
+        self.jobs[level].as_mut().map_or(Ok(()), |job| job.poll(unread)).inspect_err(|error| {
+            let was_sweeping = self.jobs[level].take().is_some_and(|job| job.task == Task::Sweeping);
+            // A library that takes no writes would take no other main part either.
+            self.failed_sweeps += usize::from(was_sweeping && !matches!(error, Error::Library(_)));
         })
     }
 

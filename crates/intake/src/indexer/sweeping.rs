@@ -108,7 +108,7 @@ impl Maker {
             }
             *catalog = self.client.admin().catalog(Some(catalog.clone())).await?;
         }
-        Ok(self.client.admin().read_blocks(catalog, id, numbers).await?)
+        self.client.admin().read_blocks(catalog, id, numbers).await.map_err(|it| Error::Sweep(io::Error::other(it)))
     }
 
     fn clear_cache(&self, Order { catalog, known, .. }: &Order, before: SystemTime) -> io::Result<()> {
