@@ -1,5 +1,7 @@
 //! Numbers of up to 56 bits, end to end, lowest bit first.
 
+use std::hint::select_unpredictable;
+
 #[derive(Default)]
 pub struct BitWriter {
     bytes: Vec<u8>,
@@ -9,30 +11,26 @@ pub struct BitWriter {
 
 pub struct BitReader<'a> {
     bytes: &'a [u8],
-    held: u64,
-    count: u32,
+    taken: usize,
 }
 
 impl BitWriter {
     pub fn push(&mut self, value: u64, width: u32) {
         self.held |= value << self.count;
         self.count += width;
-        while self.count >= 8 {
-            self.bytes.push(self.held as u8);
-            self.held >>= 8;
-            self.count -= 8;
-        }
+        // A loop over the whole bytes would be mispredicted at every other number.
+        let (length, whole) = (self.bytes.len(), self.count / 8);
+        self.bytes.extend_from_slice(&self.held.to_le_bytes());
+        self.bytes.truncate(length + whole as usize);
+        self.held >>= 8 * whole;
+        self.count %= 8;
     }
 
     /// One of the numbers below `end`, in truncated binary. The only one takes no bit.
     pub fn push_below(&mut self, value: u64, end: u64) {
         let (width, short) = widths(end);
-        if value < short {
-            self.push(value, width);
-        } else {
-            self.push((value + short) >> 1, width);
-            self.push((value + short) & 1, 1);
-        }
+        let (is_long, long) = (value >= short, value + short);
+        self.push(select_unpredictable(is_long, long >> 1 | (long & 1) << width, value), width + u32::from(is_long));
     }
 
     /// Different numbers from `start` to before `end`, ascending, in binary interpolative code. It needs no parameter, and
@@ -41,8 +39,10 @@ impl BitWriter {
         let half = values.len() / 2;
         let Some(&middle) = values.get(half) else { return };
         self.push_below(middle - start - half as u64, end - start - values.len() as u64 + 1);
-        self.push_set(&values[..half], start, middle);
-        self.push_set(&values[half + 1..], middle + 1, end);
+        if half > 0 {
+            self.push_set(&values[..half], start, middle);
+            self.push_set(&values[half + 1..], middle + 1, end);
+        }
     }
 
     pub fn finish(mut self) -> Vec<u8> {
@@ -53,24 +53,31 @@ impl BitWriter {
 
 impl<'a> BitReader<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, held: 0, count: 0 }
+        Self { bytes, taken: 0 }
+    }
+
+    /// At least 57 of the next bits, with zeros after the last.
+    fn peek(&self) -> u64 {
+        let rest = self.bytes.get(self.taken / 8..).unwrap_or_default();
+        let near_the_end = || rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+        rest.first_chunk().map_or_else(near_the_end, |&word| u64::from_le_bytes(word)) >> (self.taken % 8)
+    }
+
+    fn skip(&mut self, width: u32) -> Option<()> {
+        self.taken += width as usize;
+        (self.taken <= 8 * self.bytes.len()).then_some(())
     }
 
     pub fn take(&mut self, width: u32) -> Option<u64> {
-        while self.count < width {
-            self.held |= u64::from(*self.bytes.split_off_first()?) << self.count;
-            self.count += 8;
-        }
-        let value = self.held & ((1 << width) - 1);
-        self.held >>= width;
-        self.count -= width;
-        Some(value)
+        let value = self.peek() & ((1 << width) - 1);
+        self.skip(width).map(|()| value)
     }
 
     pub fn take_below(&mut self, end: u64) -> Option<u64> {
-        let (width, short) = widths(Some(end).filter(|end| (1..=1 << 56).contains(end))?);
-        let value = self.take(width)?;
-        if value < short { Some(value) } else { Some((value << 1 | self.take(1)?) - short) }
+        let ((width, short), bits) = (widths(Some(end).filter(|end| (1..=1 << 56).contains(end))?), self.peek());
+        let value = bits & ((1 << width) - 1);
+        let (is_long, long) = (value >= short, (value << 1 | bits >> width & 1).wrapping_sub(short));
+        self.skip(width + u32::from(is_long)).map(|()| select_unpredictable(is_long, long, value))
     }
 
     /// Fills `values` with what [`BitWriter::push_set`] wrote.

@@ -70,14 +70,16 @@ impl Tree {
     }
 
     fn write(&mut self, bits: &mut BitWriter, entries: &[Entry], level: usize) {
+        if let &[entry] = entries {
+            return self.write_one(bits, entry, level);
+        }
         let base = self.stack.len();
         let Some(&shift) = BITS_AFTER.get(level) else {
             self.stack.extend(entries.iter().map(|entry| entry.document));
             bits.push_set(&self.stack[base..], self.documents.start, self.documents.end);
             return self.stack.truncate(base);
         };
-        let above = level.checked_sub(1).map_or(0, |above| entries[0].key >> BITS_AFTER[above] << BITS_AFTER[above]);
-        let (values, count) = (self.values(level, above), entries.len() as u64);
+        let (values, count) = (self.values(level, above(entries[0].key, level)), entries.len() as u64);
         let children = entries.chunk_by(|one, next| one.key >> shift == next.key >> shift);
         self.stack.extend(children.clone().map(|child| child[0].key >> shift));
         let many = self.stack.len() - base;
@@ -94,7 +96,30 @@ impl Tree {
         children.for_each(|child| self.write(bits, child, level + 1));
     }
 
+    /// Most nodes have one entry, and this is quicker for those.
+    fn write_one(&self, bits: &mut BitWriter, Entry { key, document }: Entry, level: usize) {
+        for (level, shift) in BITS_AFTER.into_iter().enumerate().skip(level) {
+            let values = self.values(level, above(key, level));
+            bits.push_below((key >> shift) - values.start, values.end - values.start);
+        }
+        bits.push_below(document - self.documents.start, self.documents.end - self.documents.start);
+    }
+
+    fn read_one(&self, bits: &mut BitReader, level: usize, mut key: u64) -> Option<Entry> {
+        for (level, shift) in BITS_AFTER.into_iter().enumerate().skip(level) {
+            let values = self.values(level, key);
+            key = (values.start + bits.take_below(values.end - values.start)?) << shift;
+        }
+        Some(Entry {
+            key,
+            document: self.documents.start + bits.take_below(self.documents.end - self.documents.start)?,
+        })
+    }
+
     fn read(&mut self, bits: &mut BitReader, count: u64, level: usize, key: u64, into: &mut Vec<Entry>) -> Option<()> {
+        if count == 1 {
+            return self.read_one(bits, level, key).map(|entry| into.push(entry));
+        }
         let base = self.stack.len();
         let Some(&shift) = BITS_AFTER.get(level) else {
             self.stack.resize(base + count as usize, 0);
@@ -103,11 +128,6 @@ impl Tree {
             return Some(());
         };
         let values = self.values(level, key);
-        if count == 1 {
-            // Most nodes are such, and it is quicker.
-            let value = values.start + bits.take_below(values.end - values.start)?;
-            return self.read(bits, 1, level + 1, value << shift, into);
-        }
         let many = bits.take_below(count.min(values.end - values.start))? as usize + 1;
         self.stack.resize(base + 2 * many, count);
         bits.take_set(&mut self.stack[base..base + many], values.start, values.end)?;
@@ -120,4 +140,9 @@ impl Tree {
         self.stack.truncate(base);
         Some(())
     }
+}
+
+/// What the levels above this one have of a key.
+fn above(key: u64, level: usize) -> u64 {
+    level.checked_sub(1).map_or(0, |above| key >> BITS_AFTER[above] << BITS_AFTER[above])
 }
