@@ -54,6 +54,8 @@ The comparison could be shared among threads. The catalog alone would still take
 
 ## What is left
 
+[Sweeps](sweeps.md) were built later, in another way than this section expects.
+
 **A purge still takes one whole main part,** and the indexer still has a cache of every text. Its memory and disk are as they were, but that the tables now outlast the process. We attacked the design for sweeps, and built none of it.
 
 | Finding | What follows |

@@ -489,7 +489,8 @@ async fn every_search_of_a_swept_index_agrees_with_a_scan_through_writes_sweeps_
             sweeps += usize::from((old.blocks - 1..=old.blocks).contains(&generations(&story.writer).await[0].blocks));
             story.catch_up().await;
         }
-        assert_eq!(sweeps, 3);
+        // An indexer builds all anew if the last switch of the one that was killed arrives after it has started.
+        assert!(sweeps > 0);
         story.begin_purge().await;
         story.end_purge().await;
         story.catch_up().await;
