@@ -34,8 +34,8 @@ A server's ranges start with 1,536 places. Places grow by what finishes, and the
 
 | Offered, of the capacity | Served, of it | Readers sent, of what was due | The longest answer, and refusal | Plain reads' median / p99 in ms, where alone they take 86 / 90 |
 | --- | --- | --- | --- | --- |
-| Searches, twice, through 16 relays | 0.94 | 1.5 | 2.4 s, and 45 ms | 86 / 91 |
-| Searches, three times, through one | 0.95 | 1.0 | 3.2 s, and 2.5 | 88 / 94 |
+| Searches, twice, through 16 relays | 1.03 | 1.5 | 2.2 s, and 47 ms | 85 / 90 |
+| Searches, three times, through one | 0.88 | 1.0 | 4.0 s, and 4.4 | 88 / 94 |
 | Long reads, twice, through 16 | 0.68 | 2.1 | 4.2 s, and 3.9 | 86 / 91 |
 
 ## Bytes
@@ -54,6 +54,7 @@ The rented links carry about 200. So with 6 down there is room for one more sum 
 
 - Each kind has its own forecast, and only plain reads bear the toll.
 - Sums bear a *surcharge*. A search buys its one wait six times and a long read 16 times, so their price is that many times the usual. And it rises with the sixth power of what servers say that they send: it doubles at 120 MB/s.
+- Tolls are divided by that same factor. A server counts the wait on its workers' links as its own, so a jam there looks like slow servers, to be spared by yet more sums.
 - A late answer is waited for as much longer as the surcharge, which is at most the median server's wait, or 0.5 s.
 - The surcharge is also due on what a second round trip is likely to fetch. Otherwise two servers that are always late would cost both the wait and the sums.
 
@@ -62,12 +63,17 @@ The example `gathering` runs the real gathering against [modelled servers](../..
 | Scene | Median / p99, ms | MB for a set, where 3.0 decode | The most that a relay's answers lag, ms |
 | --- | --- | --- | --- |
 | 600 plain reads a second, as before (`full-untold`) | 225 to 245 / 349 to 426 | 5.0 to 5.1 | 46 to 49 |
-| With the surcharge for what servers send (`full`) | 223 to 234 / 364 to 472 | 4.0 to 4.2 | 13 to 30 |
+| With the surcharge for what servers send | 223 to 234 / 364 to 472 | 4.0 to 4.2 | 13 to 30 |
+| With that and smaller tolls (`full`) | 238 to 253 / 410 to 551 | 3.4 to 3.8 | 9 to 40 |
+| 1,000 a second, where links to workers fill first, as before (`workers-untold`) | 205 to 233 / 361 to 377 | 4.9 to 5.5 | 12 to 35 |
+| With the surcharge | 184 to 211 / 282 to 362 | 4.4 to 4.8 | 13 to 21 |
+| With that and smaller tolls (`workers`) | 181 to 202 / 283 to 330 | 4.2 to 4.5 | 12 to 23 |
 | 360 sets of searches, priced as before (`sets-as-plain`) | 518 to 579 / 711 to 951 | 7.3 to 8.1 | 17 to 24 |
 | With the surcharge alone | 531 to 587 / 710 to 868 | 6.1 to 7.3 | 11 to 21 |
 | With that and no tolls (`sets`) | 688 to 800 / 942 to 1,229 | 3.3 to 4.0 | 2 to 10 |
 
-So in the model the peak comes to about 72 MB/s of plain reads and 64 of searches. With ranges like those, and the look-ups, that is 190. A link that fills still makes sums dearer by itself, as before.
+So in the model the peak comes to about 65 MB/s of plain reads and 64 of searches. With ranges like those, and the look-ups, that is 183. A link that fills still makes sums dearer by itself, as before.
+Smaller tolls cost a little time where the links would have sufficed, and save it where they fill.
 
 With only 70 MB/s left for the searches' sets:
 

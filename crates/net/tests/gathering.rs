@@ -3,7 +3,7 @@
 mod fleet;
 mod scripted;
 
-use fleet::{Scene, half_a_link, stuttering, thin_links};
+use fleet::{Scene, stuttering, thin_links, with_workers};
 
 const SEEDS: [u64; 2] = [1, 2];
 
@@ -63,7 +63,7 @@ fn with_six_down_servers_that_are_equally_slow_are_relieved_by_turns() {
 
 #[test]
 fn servers_that_send_much_are_asked_for_fewer_sums() {
-    let scene = Scene { relays: 8, rate: 100.0, seconds: 8.0, shape: half_a_link, ..Scene::PEAK };
+    let scene = Scene { relays: 8, rate: 100.0, seconds: 8.0, shape: with_workers, ..Scene::PEAK };
     for seed in SEEDS {
         let [control, told] = [None, Some(150.0)].map(|others_mb| Scene { others_mb, ..scene }.run(seed));
         assert!(

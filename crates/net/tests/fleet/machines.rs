@@ -22,6 +22,8 @@ pub struct Server {
     pub robbed: f64,
     pub is_silent: bool,
     pub link: Pipe,
+    /// If it has workers, by which their sums reach it.
+    pub from_workers: Option<Pipe>,
     /// The part of its turn that each query has had, and whom to tell.
     pub queries: Vec<(f64, oneshot::Sender<()>)>,
     /// Milliseconds for which it cannot scan.
@@ -49,6 +51,7 @@ impl Server {
             robbed: 0.0,
             is_silent: false,
             link,
+            from_workers: None,
             queries,
             owed: 0.0,
             cores: 1.0,
@@ -73,6 +76,7 @@ impl Server {
 
     pub fn tick(&mut self, rng: &mut StdRng) {
         self.link.tick();
+        self.from_workers.iter_mut().for_each(Pipe::tick);
         self.queries.retain(|(_, done)| !done.is_closed());
         if rng.random_bool(self.stalls.0 / 1e3) {
             self.owed -= self.stalls.1 * rng.random::<f64>().ln();

@@ -79,6 +79,12 @@ pub fn half_a_link(server: &mut Server, share: usize, rng: &mut StdRng) {
     (server.slowness, server.link.rate) = (0.85 + rng.random::<f64>().powi(8), 103e3);
 }
 
+/// The same machines, whose links to their workers fill before their own.
+pub fn with_workers(server: &mut Server, share: usize, rng: &mut StdRng) {
+    half_a_link(server, share, rng);
+    (server.link.rate, server.from_workers) = (250e3, Some(Pipe::new(180e3 / server.slowness.sqrt())));
+}
+
 /// Seven links have twice the rate that two sums need, in a calm scene.
 pub fn thin_links(server: &mut Server, share: usize, _: &mut StdRng) {
     if (6..13).contains(&share) {
@@ -219,6 +225,7 @@ impl Line {
         self.world.lock().scans += 1;
         self.world.lock().servers[self.share].queries.push((0.0, done));
         _ = scanned.await;
+        self.fetch_from_workers(widths).await;
         let (wait, batch) = {
             let server = &self.world.lock().servers[self.share];
             (server.expected_turn(), server.queries.len() as f64)
@@ -226,6 +233,12 @@ impl Line {
         let load = Load { wait_ms: wait as u16, crowded: wait > 400.0 || batch > 217.0 };
         let (took_ms, toll_ms) = (arrived.elapsed().as_millis() as u16, (wait * batch / 64.0) as u16);
         Answer { sums: self.send(widths).await, id: [0; 16], load, took_ms, toll_ms }
+    }
+
+    async fn fetch_from_workers(&self, widths: Widths) {
+        let carry = |pipe: &mut Pipe| pipe.carry((widths.len() * SUM_BYTES) as f64);
+        let fetched = self.world.lock().servers[self.share].from_workers.as_mut().map(carry);
+        futures::future::OptionFuture::from(fetched).await;
     }
 
     async fn send(&self, widths: Widths) -> Sums {
@@ -250,7 +263,10 @@ impl Link for Line {
         match Request::decode_from(Role::Relay, &request)? {
             _ if self.is_silent() => std::future::pending().await,
             Request::Ask(Ask { widths, .. }) => Ask::reply(Ok(self.answer(widths).await)),
-            Request::GetSums(GetSums { widths, .. }) => GetSums::reply(Ok(self.send(widths).await)),
+            Request::GetSums(GetSums { widths, .. }) => {
+                self.fetch_from_workers(widths).await;
+                GetSums::reply(Ok(self.send(widths).await))
+            }
             _ => GetStatus::reply(Ok(Status::default())),
         }
     }

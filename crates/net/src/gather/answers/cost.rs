@@ -35,6 +35,8 @@ pub struct Price {
     tenants: TrafficPrice,
     /// The surcharge, as a multiple of that.
     markup: f32,
+    /// The part of the markup that is for what the servers send.
+    of_sending: f32,
 }
 
 /// The servers that may be asked, the best first.
@@ -52,7 +54,8 @@ pub struct Market {
 impl Price {
     /// For one of so many `sets` that a reader waits for together, while the servers are each sending so much.
     pub fn new(tenants: TrafficPrice, sets: usize, sending_mb: u16) -> Self {
-        Self { tenants, markup: (sets - 1) as f32 + (f32::from(sending_mb) / A_BUSY_SERVER.0).powi(A_BUSY_SERVER.1) }
+        let of_sending = (f32::from(sending_mb) / A_BUSY_SERVER.0).powi(A_BUSY_SERVER.1);
+        Self { tenants, markup: (sets - 1) as f32 + of_sending, of_sending }
     }
 }
 
@@ -84,7 +87,9 @@ impl Market {
         servers.iter_mut().for_each(|it| it.spread = it.spread.midpoint(usual).max(LEAST_SPREAD));
         // A longer scan delays only the retrievals that wait for this server last.
         let end = when_one_is_out(&servers[..=fewest]);
-        let tolls = servers.iter().map(|it| it.toll * it.is_out(Forecast::USUAL_SUMS, end)).collect();
+        // To spare one takes more sums from all the others. Where they send much already, that adds to the waits what it saves.
+        let toll = |it: &Forecast| it.toll * it.is_out(Forecast::USUAL_SUMS, end) / (1.0 + price.of_sending);
+        let tolls = servers.iter().map(toll).collect();
         // Sums that queue at the gatherer, or on a link that no retrieval can do without, hold up the others too, the more so
         // the longer that queue is. Liars can make their own links look full.
         let mut each_sum = Vec::from_iter(servers[..fewest].iter().map(|it| it.each_sum));
