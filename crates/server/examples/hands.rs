@@ -54,6 +54,7 @@ async fn main() {
     let scanner = Scanner::new(threads);
     let (whole, hands) =
         (RegionScan::new(&scanner, LANES, LANE_BYTES), PileScan::of_hands(&scanner, LANES, LANE_BYTES));
+    let none = RegionScan::new(&scanner, LANES, LANE_BYTES);
     whole.prepare(all.clone());
     hands.prepare(&dealt);
     while whole.packing().is_under_way || hands.packing().is_under_way {
@@ -72,7 +73,9 @@ async fn main() {
     for &searches in batches.iter().flat_map(|searches| [searches; 5]) {
         let [a, b] =
             timed(searches, &of_all, async |_| whole.answer(all.clone(), vec![factors.clone(); LANES]).await).await;
-        let by_hand = async |hand| hands.answer_hand(&dealt, hand, vec![factors[..in_a_hand].to_vec(); LANES]).await;
+        let by_hand = async |hand| {
+            hands.answer_hand(&dealt, hand, (&none, Arc::default()), vec![factors[..in_a_hand].to_vec(); LANES]).await
+        };
         let [c, d] = timed(searches, &of_hands, by_hand).await;
         println!("{stripes},{},{searches},{a:.2},{b:.1},{c:.2},{d:.1}", hands.packing().pieces);
     }

@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, Weak};
 
-use futures::future::{OptionFuture, join_all};
+use futures::future::join_all;
 use lanternfold_protocol::Refusal;
 use lanternfold_protocol::catalog::{Hands, Region, SnapshotId};
 use lanternfold_protocol::queries::Span;
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use crate::LocalPiece;
 use crate::inventory::Inventory;
-use crate::scan::{PileScan, RegionScan, Scan, Scanner, Stored, View, add};
+use crate::scan::{PileScan, RegionScan, Scan, Scanner, Stored, View};
 
 pub(crate) struct BlockScans {
     common: RegionScan<LocalPiece>,
@@ -45,11 +45,8 @@ impl Covered {
 
     /// How many each query has coefficients for.
     pub fn stripes(&self) -> usize {
-        self.hands().stripes()
-    }
-
-    fn hands(&self) -> Hands {
-        Hands { dealt: self.dealt.as_ref().map_or(0, |(view, _)| view.stripes()), common: self.whole.stripes() }
+        let dealt = self.dealt.as_ref().map_or(0, |(view, _)| view.stripes());
+        Hands { dealt, common: self.whole.stripes() }.stripes()
     }
 }
 
@@ -88,13 +85,11 @@ impl BlockScans {
 
     /// For each query of a set, its lanes' totals. It must have passed its [check](Self::check).
     pub async fn answer(&self, covered: &Covered, queries: Vec<Vec<Vec<u8>>>) -> Vec<Vec<u8>> {
-        let answer = async |(nth, mut lanes): (usize, Vec<Vec<u8>>)| {
-            let common = lanes.iter_mut().map(|lane| lane.split_off(covered.hands().dealt_to_each())).collect();
-            let dealt = covered.dealt.as_ref().map(|(view, first)| self.dealt.answer_hand(view, first + nth, lanes));
-            let (mut total, dealt) =
-                tokio::join!(biased; self.common.answer(covered.whole.clone(), common), OptionFuture::from(dealt));
-            add(&mut total, &dealt.unwrap_or_default());
-            total
+        let answer = async |(nth, lanes)| match &covered.dealt {
+            Some((dealt, first)) if dealt.stripes() > 0 => {
+                self.dealt.answer_hand(dealt, first + nth, (&self.common, covered.whole.clone()), lanes).await
+            }
+            _ => self.common.answer(covered.whole.clone(), lanes).await,
         };
         join_all(Vec::from_iter(queries.into_iter().enumerate().map(answer))).await
     }

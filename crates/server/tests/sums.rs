@@ -172,35 +172,42 @@ fn a_view_that_shrinks_and_grows_again_has_lost_the_stripes_between() {
 #[tokio::test]
 async fn a_hands_answer_is_the_sum_over_its_own_stripes_while_piles_are_packed_and_change() {
     for (threads, stripes) in [(0, 100), (0, 30_000), (3, 30_000)] {
-        let (mut rng, scan) =
-            (StdRng::seed_from_u64(threads as u64), PileScan::of_hands(&Scanner::new(threads), 2, 256));
-        let (mut view, mut views) = (View::default(), Vec::new());
-        for size in [stripes, stripes + 13, stripes * 2 / 3] {
-            view.resize(size);
-            for place in 0..size {
-                if view.get(place).is_none() || rng.random_bool(0.03) {
-                    let mut bytes = [0; 2 * 256];
-                    rng.fill_bytes(&mut bytes);
-                    view.set(place, rng.random_bool(0.98).then(|| Arc::new(Piece(Resident::new(&bytes)))));
+        let (mut rng, scanner) = (StdRng::seed_from_u64(threads as u64), Scanner::new(threads));
+        let (scan, common_scan) = (PileScan::of_hands(&scanner, 2, 256), RegionScan::new(&scanner, 2, 256));
+        let (mut newest, mut views) = ([View::default(), View::default()], Vec::new());
+        for sizes in [[stripes, 0], [stripes + 13, 300], [stripes * 2 / 3, 200]] {
+            for (view, size) in newest.iter_mut().zip(sizes) {
+                view.resize(size);
+                for place in 0..size {
+                    if view.get(place).is_none() || rng.random_bool(0.03) {
+                        let mut bytes = [0; 2 * 256];
+                        rng.fill_bytes(&mut bytes);
+                        view.set(place, rng.random_bool(0.98).then(|| Arc::new(Piece(Resident::new(&bytes)))));
+                    }
                 }
             }
-            views.push(Arc::new(view.clone()));
-            scan.prepare(views.last().unwrap());
+            let [dealt, common] = views.push_mut(newest.clone().map(Arc::new));
+            scan.prepare(dealt);
+            common_scan.prepare(common.clone());
 
             let questions = Vec::from_iter((0..Hands::COUNT).map(|hand| {
-                let view = views[rng.random_range(0..views.len())].clone();
-                let own = Vec::from_iter((0..view.stripes()).filter(|&place| Hands::of_place(place).contains(&hand)));
-                let lanes = Vec::from_iter((0..2).map(|_| Vec::from_iter((0..own.len() + 2).map(|_| rng.random()))));
+                let [view, common] = views[rng.random_range(0..views.len())].clone();
+                let hands = Hands { dealt: view.stripes(), common: common.stripes() };
+                let own = (0..hands.dealt).filter(|&place| Hands::of_place(place).contains(&hand));
+                let own = (0..).zip(own.map(|place| view.get(place)));
+                let terms = own.chain((hands.dealt_to_each()..).zip((0..hands.common).map(|place| common.get(place))));
+                let lanes = Vec::from_iter((0..2).map(|_| Vec::from_iter((0..=hands.stripes()).map(|_| rng.random()))));
                 let mut expected = vec![0; 2 * 256];
-                for (nth, piece) in own.iter().enumerate().filter_map(|(nth, &place)| Some((nth, view.get(place)?))) {
+                for (nth, piece) in terms.filter_map(|(nth, piece)| Some((nth, piece?))) {
                     let terms =
                         piece.0.read().into_iter().enumerate().map(|(at, byte)| mul(lanes[at / 256][nth], byte));
                     expected.iter_mut().zip(terms).for_each(|(sum, term)| *sum ^= term);
                 }
-                (hand, Question { view, coefficients: lanes, expected })
+                (hand, common, Question { view, coefficients: lanes, expected })
             }));
-            let check = async |(hand, it): &(usize, Question)| {
-                assert!(scan.answer_hand(&it.view, *hand, it.coefficients.clone()).await == it.expected, "a wrong sum");
+            let check = async |(hand, common, it): &(usize, Arc<View<Piece>>, Question)| {
+                let answer = scan.answer_hand(&it.view, *hand, (&common_scan, common.clone()), it.coefficients.clone());
+                assert!(answer.await == it.expected, "a wrong sum");
             };
             join_all(questions.iter().map(check)).await;
         }
@@ -210,8 +217,8 @@ async fn a_hands_answer_is_the_sum_over_its_own_stripes_while_piles_are_packed_a
         assert_eq!(scan.packing().pieces > 90 * Hands::PILES, stripes > 100);
 
         // Nothing stays of an index that was dropped, even while the server has no whole view to prepare.
-        let piece = Arc::downgrade(view.pieces().next().unwrap());
-        drop((view, views));
+        let piece = Arc::downgrade(newest[0].pieces().next().unwrap());
+        drop((newest, views));
         scan.forget_dropped();
         while scan.packing().is_under_way {
             tokio::time::sleep(Duration::from_millis(10)).await;

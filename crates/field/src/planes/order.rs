@@ -55,7 +55,8 @@ pub unsafe fn product<S: Steps, R: Rows>(coefficients: &Coefficients, rows: R, o
             for (across, tile) in band.clone().enumerate() {
                 let sums = &mut sums[across % unfinished * sum_lines..][..sum_lines];
                 if slab.start == 0 {
-                    sums.fill(Line([0; 64]));
+                    // SAFETY: any bytes are lines. As bytes they are filled with the widest registers.
+                    unsafe { sums.align_to_mut::<u8>().1.fill(0) };
                 }
                 for (down, block) in slab.clone().enumerate() {
                     // The next slab's coefficients are prefetched in shares, and so are the outputs.

@@ -41,9 +41,9 @@ impl Hands {
         (0..Self::PILES).filter(move |&pile| Self::of_place(pile).contains(&hand))
     }
 
-    /// Picks a pile's out of the coefficients that one of its hands has for dealt stripes.
-    pub fn of_pile(pile: usize, coefficients: &[u8]) -> Vec<u8> {
-        coefficients.iter().skip(pile / HALF).step_by(HALF).copied().collect()
+    /// Which of either hand's coefficients is that of a pile's `nth` stripe.
+    pub fn position_in(pile: usize, nth: usize) -> usize {
+        pile / HALF + nth * HALF
     }
 
     /// A query has so many coefficients for dealt stripes. Those for the common ones follow.
@@ -143,11 +143,10 @@ mod tests {
     #[test]
     fn readers_and_servers_number_a_hands_stripes_alike_and_each_is_in_two_hands() {
         let hands = Hands { dealt: 1000, common: 7 };
-        let (positions, mut covered) = (Vec::from_iter(0..hands.dealt_to_each() as u8), vec![0; hands.dealt]);
+        let mut covered = vec![0; hands.dealt];
         for pile in (0..Hands::COUNT).flat_map(Hands::piles) {
-            let own = Hands::of_pile(pile, &positions);
             for (nth, place) in (pile..hands.dealt).step_by(Hands::PILES).enumerate() {
-                assert_eq!(hands.position(place as u32), u32::from(own[nth]));
+                assert_eq!(hands.position(place as u32) as usize, Hands::position_in(pile, nth));
                 assert_eq!(Hands::of_place(place), Hands::of_place(pile));
                 covered[place] += 1;
             }

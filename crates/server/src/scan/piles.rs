@@ -1,7 +1,7 @@
 //! The scan of a region of which each query covers only some *piles*.
 //!
 //! Each pile is packed by itself, so a pack is multiplied whole, and only for the queries that cover it. All piles share
-//! one circle. So however the queries arrive, they share each trip through memory.
+//! one circle. So however the queries arrive, they share each trip through memory. A unit is some columns of one *group* of piles.
 
 use std::iter::StepBy;
 use std::ops::Range;
@@ -13,17 +13,21 @@ use parking_lot::Mutex;
 
 use crate::scan::region::{Pieces, Share, WEIGHT};
 use crate::scan::scanner::give_way_to_messages;
-use crate::scan::shape::{Answer, Shape};
-use crate::scan::{Circle, Packing, Pass, Scannable, Scanner, Totals, View};
+use crate::scan::shape::Shape;
+use crate::scan::{Circle, Packing, Pass, RegionScan, Scannable, Scanner, Totals, View};
 
 /// The places in a pile of wide rows: twenty packs, so that pieces of about one width fill most of them.
 pub const RUN: usize = 1920;
 /// Beside the documents' 1. A long read may take ten times as long as a plain one, and passes over four times as much.
 const WEIGHT_OF_RUNS: f64 = 1.0 / 4.0;
 
+/// A dealt pile has only a few packs, so narrow bands would spend more on each call than in it. Their units are whole lanes instead,
+/// of the piles of one hand of the first half. The common stripes are a further group.
+const DEALT_GROUPS: usize = Hands::COUNT / 2;
+
 /// Answers queries for some piles of the views of a region, and packs the one that was last [prepared](Self::prepare).
 pub struct PileScan<P> {
-    circle: Circle<Arc<Piles<P>>>,
+    circle: Circle<Piles<P>>,
     has_threads: bool,
 }
 
@@ -53,15 +57,18 @@ struct Dealt<P> {
     piles: Vec<Arc<View<P>>>,
 }
 
+/// A pile, and what one query takes of it.
+type OfPile<P> = (Arc<Pieces<P>>, Share<P>);
+
 struct Job<P> {
-    by_pile: Vec<(usize, Share<P>)>,
-    answer: Answer,
+    by_group: Vec<Vec<OfPile<P>>>,
+    totals: Mutex<Vec<u8>>,
 }
 
 impl<P: Scannable> PileScan<P> {
     /// As [`RegionScan::new`](super::RegionScan::new), for the stripes that are dealt into [`Hands`].
     pub fn of_hands(scanner: &Scanner, lanes: usize, answer_bytes: usize) -> Self {
-        Self::new(scanner, Shape::new(lanes, answer_bytes, scanner.threads()), Piling::InTurn, WEIGHT)
+        Self::new(scanner, Shape::of_whole_lanes(lanes, answer_bytes), Piling::InTurn, WEIGHT)
     }
 
     /// The same for the pieces of wide rows, in which each [`RUN`] of places is a pile.
@@ -71,31 +78,57 @@ impl<P: Scannable> PileScan<P> {
 
     fn new(scanner: &Scanner, shape: Shape, piling: Piling, weight: f64) -> Self {
         let (each, prepared, packing, is_packing_due) = Default::default();
-        let piles = Arc::new(Piles { shape, piling, each, prepared, packing, is_packing_due });
+        let piles = Piles { shape, piling, each, prepared, packing, is_packing_due };
         Self { circle: scanner.circle(piles, weight), has_threads: scanner.threads() > 0 }
     }
 
-    /// As [`RegionScan::answer`](super::RegionScan::answer), with a coefficient for each stripe that is dealt to `hand`.
-    pub async fn answer_hand(&self, view: &Arc<View<P>>, hand: usize, coefficients: Vec<Vec<u8>>) -> Vec<u8> {
-        let of_pile = |pile| (pile, coefficients.iter().map(|lane| Hands::of_pile(pile, lane)).collect());
-        self.answer_into(view, Hands::piles(hand).map(of_pile).collect(), Vec::new()).await
+    /// As [`RegionScan::answer`](super::RegionScan::answer), with a coefficient for each stripe that is dealt to `hand`, and
+    /// then for each common one. Those go round as one more pile, since their own circle would read them for a few queries at a time.
+    pub async fn answer_hand(
+        &self,
+        view: &Arc<View<P>>,
+        hand: usize,
+        (common_scan, common): (&RegionScan<P>, Arc<View<P>>),
+        coefficients: Vec<Vec<u8>>,
+    ) -> Vec<u8> {
+        let (dealt, mut by_group) = (self.deal(view), Vec::from_iter((0..=DEALT_GROUPS).map(|_| Vec::new())));
+        for pile in Hands::piles(hand) {
+            let share = self.share(&dealt, pile, &coefficients, |nth| Hands::position_in(pile, nth));
+            by_group[pile % DEALT_GROUPS].extend(share);
+        }
+        let (first, pile) = (Hands { dealt: view.stripes(), common: 0 }.dealt_to_each(), common_scan.pieces());
+        by_group[DEALT_GROUPS].push((pile.clone(), pile.share(common, &coefficients, |place| first + place)));
+        drop((dealt, coefficients));
+        self.run(by_group, Vec::new()).await
     }
 
-    /// The same for any piles, each with its own places' coefficients. One that `view` lacks adds nothing.
+    /// The same for some runs, each with its own places' coefficients. One that `view` lacks adds nothing.
     pub async fn answer_into(
         &self,
         view: &Arc<View<P>>,
-        by_pile: Vec<(usize, Vec<Vec<u8>>)>,
-        mut buffer: Vec<u8>,
+        by_run: Vec<(usize, Vec<Vec<u8>>)>,
+        buffer: Vec<u8>,
     ) -> Vec<u8> {
-        let (piles, dealt) = (self.circle.pass(), self.deal(view));
-        let share = |(pile, coefficients): (usize, _)| {
-            let view = dealt.piles.get(pile)?.clone();
-            Some((pile, piles.pile(pile).share(view, coefficients)))
-        };
-        let by_pile = by_pile.into_iter().filter_map(share).collect();
+        let dealt = self.deal(view);
+        let shares = by_run.into_iter().filter_map(move |(run, lanes)| self.share(&dealt, run, &lanes, |nth| nth));
+        self.run(vec![shares.collect()], buffer).await
+    }
+
+    fn share(
+        &self,
+        dealt: &Dealt<P>,
+        pile: usize,
+        coefficients: &[Vec<u8>],
+        position: impl Fn(usize) -> usize,
+    ) -> Option<OfPile<P>> {
+        let (view, pile) = (dealt.piles.get(pile)?.clone(), self.circle.pass().pile(pile));
+        Some((pile.clone(), pile.share(view, coefficients, position)))
+    }
+
+    async fn run(&self, by_group: Vec<Vec<OfPile<P>>>, mut buffer: Vec<u8>) -> Vec<u8> {
         buffer.clear();
-        self.circle.run(Job { by_pile, answer: Answer::new(piles.shape, buffer) }).await.answer.into_bytes()
+        buffer.resize(self.circle.pass().shape.bytes(), 0);
+        self.circle.run(Job { by_group, totals: buffer.into() }).await.totals.into_inner()
     }
 
     /// As [`Scan::prepare`](super::Scan::prepare).
@@ -157,6 +190,13 @@ impl<P: Scannable> PileScan<P> {
 }
 
 impl Piling {
+    fn groups(self) -> usize {
+        match self {
+            Self::InTurn => DEALT_GROUPS + 1,
+            Self::InRuns => 1,
+        }
+    }
+
     fn count(self, places: usize) -> usize {
         match self {
             Self::InTurn => Hands::PILES,
@@ -198,27 +238,30 @@ impl<P: Scannable> Piles<P> {
     }
 }
 
-impl<P: Scannable> Pass for Arc<Piles<P>> {
+impl<P: Scannable> Pass for Piles<P> {
     type Job = Job<P>;
 
     fn units(&self) -> usize {
-        self.shape.units()
+        self.shape.units() * self.piling.groups()
     }
 
     fn scan(&self, unit: usize, batch: &[Arc<Job<P>>]) -> usize {
-        let mut answers = Vec::from_iter(batch.iter().map(|job| job.answer.part(unit)));
-        let each = batch.iter().enumerate();
-        let mut shares =
-            Vec::from_iter(each.flat_map(|(nth, job)| job.by_pile.iter().map(move |(pile, it)| (*pile, nth, it))));
-        shares.sort_unstable_by_key(|&(pile, ..)| pile);
+        let (group, columns) = (unit / self.shape.units(), unit % self.shape.units());
+        let of_job = |nth: usize| batch[nth].by_group[group].iter().map(move |(pile, share)| (pile, nth, share));
+        let mut all = Vec::from_iter((0..batch.len()).flat_map(of_job));
+        all.sort_unstable_by_key(|&(pile, ..)| Arc::as_ptr(pile));
 
-        let (width, mut scratch, mut read) = (self.shape.lane_and_columns(unit).1.len(), Vec::new(), 0);
-        for of_pile in shares.chunk_by(|one, next| one.0 == next.0) {
-            scratch.resize(of_pile.len() * width, 0);
-            let mut sums = Vec::from_iter(scratch.chunks_mut(width));
-            read += self.pile(of_pile[0].0).sum(unit, &Vec::from_iter(of_pile.iter().map(|it| it.2)), &mut sums);
-            for (&(_, nth, _), sum) in of_pile.iter().zip(sums) {
-                add(answers[nth], sum);
+        let (mut scratch, mut read) = (Vec::new(), 0);
+        for of_pile in all.chunk_by(|one, next| Arc::ptr_eq(one.0, next.0)) {
+            let (pile, shares) = (of_pile[0].0, Vec::from_iter(of_pile.iter().map(|it| it.2)));
+            for unit in pile.shape.units_in(self.shape, columns) {
+                let part = pile.shape.row(pile.shape.bytes(), unit);
+                scratch.resize(scratch.len().max(shares.len() * part.len()), 0);
+                let mut sums = Vec::from_iter(scratch.chunks_mut(part.len()).take(shares.len()));
+                read += pile.sum(unit, &shares, &mut sums);
+                for (&(_, nth, _), sum) in of_pile.iter().zip(sums) {
+                    add(&mut batch[nth].totals.lock()[part.clone()], sum);
+                }
             }
         }
         read

@@ -26,7 +26,7 @@ pub struct RegionScan<P> {
 
 /// Pieces that are packed together.
 pub(super) struct Pieces<P> {
-    shape: Shape,
+    pub shape: Shape,
     pub packer: Arc<Packer<P>>,
     /// Those of the queries that are on the scan.
     terms: Mutex<Vec<Weak<Terms<P>>>>,
@@ -35,7 +35,7 @@ pub(super) struct Pieces<P> {
 /// What one query takes of them.
 pub(super) struct Share<P> {
     terms: Arc<Terms<P>>,
-    by_lane: Vec<Factors>,
+    factors: Factors,
 }
 
 /// One query on its way through the scan.
@@ -58,6 +58,10 @@ impl<P: Scannable> RegionScan<P> {
         self.answer_into(view, coefficients, Vec::new()).await
     }
 
+    pub(super) fn pieces(&self) -> &Arc<Pieces<P>> {
+        self.circle.pass()
+    }
+
     /// How far it is packed.
     pub fn packing(&self) -> Packing {
         self.circle.pass().packer.packing()
@@ -68,7 +72,7 @@ impl<P: Scannable> RegionScan<P> {
 impl<P: Scannable> Scan<P> for RegionScan<P> {
     /// An earlier answer's `buffer` saves zeroing a new one.
     async fn answer_into(&self, view: Arc<View<P>>, coefficients: Vec<Vec<u8>>, buffer: Vec<u8>) -> Vec<u8> {
-        let (shape, share) = (self.circle.pass().shape, self.circle.pass().share(view, coefficients));
+        let (shape, share) = (self.circle.pass().shape, self.circle.pass().share(view, &coefficients, |at| at));
         self.circle.run(Job { share, answer: Answer::new(shape, buffer) }).await.answer.into_bytes()
     }
 
@@ -115,10 +119,10 @@ impl<P: Scannable> Pieces<P> {
         Self { shape, packer: Arc::new(Packer::new(shape)), terms: Mutex::default() }
     }
 
-    pub fn share(&self, view: Arc<View<P>>, mut coefficients: Vec<Vec<u8>>) -> Share<P> {
+    /// Each stripe's coefficient is at its `position` in each lane's.
+    pub fn share(&self, view: Arc<View<P>>, coefficients: &[Vec<u8>], position: impl Fn(usize) -> usize) -> Share<P> {
         let terms = self.terms_of(view);
-        coefficients.resize(self.shape.lanes, Vec::new());
-        Share { by_lane: coefficients.into_iter().map(|lane| terms.factors(lane)).collect(), terms }
+        Share { factors: terms.factors(self.shape.lanes, coefficients, position), terms }
     }
 
     fn terms_of(&self, view: Arc<View<P>>) -> Arc<Terms<P>> {
@@ -136,7 +140,7 @@ impl<P: Scannable> Pieces<P> {
     /// Writes each query's sum for one unit over its place in `sums`. Returns the bytes that it read.
     pub fn sum(&self, unit: usize, batch: &[&Share<P>], sums: &mut [&mut [u8]]) -> usize {
         let (lane, _) = self.shape.lane_and_columns(unit);
-        let lists = Vec::from_iter(batch.iter().map(|job| &job.by_lane[lane].by_slot[..]));
+        let lists = Vec::from_iter(batch.iter().map(|job| job.factors.by_slot(lane)));
         self.packer.packs.multiply(unit, &lists, sums) + self.add_loose(unit, batch, sums)
     }
 
@@ -159,7 +163,7 @@ impl<P: Scannable> Pieces<P> {
         }));
         let ((lane, _), mut matrix) = (self.shape.lane_and_columns(unit), vec![0; batch.len() * rows.len()]);
         for (job, own) in batch.iter().zip(matrix.chunks_mut(rows.len())) {
-            let factors = &job.by_lane[lane].of_loose;
+            let factors = job.factors.of_loose(lane);
             places[&Arc::as_ptr(&job.terms)].iter().for_each(|&(nth, row)| own[row] = factors[nth]);
         }
 

@@ -26,6 +26,11 @@ impl Shape {
         Self { lanes, answer_bytes, band }
     }
 
+    /// With a single band.
+    pub fn of_whole_lanes(lanes: usize, answer_bytes: usize) -> Self {
+        Self { lanes, answer_bytes, band: answer_bytes }
+    }
+
     pub fn units(self) -> usize {
         self.lanes * self.bands()
     }
@@ -38,6 +43,18 @@ impl Shape {
     pub fn lane_and_columns(self, unit: usize) -> (usize, Range<usize>) {
         let start = unit % self.bands() * self.band;
         (unit / self.bands(), start..self.answer_bytes.min(start + self.band))
+    }
+
+    /// The units that begin within one of the `wider` shape's.
+    pub fn units_in(self, wider: Self, unit: usize) -> Range<usize> {
+        let (lane, columns) = wider.lane_and_columns(unit);
+        let [first, end] = [columns.start, columns.end].map(|at| lane * self.bands() + at.div_ceil(self.band));
+        first..end
+    }
+
+    /// The length of all lanes.
+    pub fn bytes(self) -> usize {
+        self.lanes * self.answer_bytes
     }
 
     /// Which bytes of a piece of this length lie in a unit. There may be none.
@@ -65,7 +82,7 @@ pub(crate) struct Answer {
 impl Answer {
     /// Holds whatever `bytes` did, until each unit has written all of its part.
     pub fn new(shape: Shape, mut bytes: Vec<u8>) -> Self {
-        bytes.resize(shape.lanes * shape.answer_bytes, 0);
+        bytes.resize(shape.bytes(), 0);
         let lent = (0..shape.units()).map(|_| AtomicBool::new(false)).collect();
         Self { shape, start: AtomicPtr::new(bytes.as_mut_ptr()), bytes, lent }
     }

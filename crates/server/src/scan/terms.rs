@@ -12,7 +12,7 @@ use crate::scan::{Scannable, View};
 pub(crate) struct Terms<P> {
     pub view: Arc<View<P>>,
     pub table: Arc<Table>,
-    /// The stripes whose packed pieces are not the view's.
+    /// The slots whose pieces are not the view's.
     foreign: Vec<usize>,
     /// The view's pieces that are not packed, by stripe.
     pub loose: Vec<Loose>,
@@ -24,31 +24,45 @@ pub(crate) struct Loose {
     pub bytes: Bytes,
 }
 
-/// One lane's coefficients for those terms.
+/// One query's coefficients for those terms: lane after lane, those of the slots and then those of the loose pieces.
 pub(crate) struct Factors {
-    pub by_slot: Vec<u8>,
-    pub of_loose: Vec<u8>,
+    all: Vec<u8>,
+    slots: usize,
+    of_a_lane: usize,
 }
 
 impl<P: Scannable> Terms<P> {
     pub fn new(view: Arc<View<P>>, table: Arc<Table>) -> Self {
-        let (mut foreign, mut loose) = (Vec::new(), Vec::new());
-        for stripe in 0..view.stripes().max(table.pieces.len()) {
-            let (own, packed) = (view.get(stripe), table.pieces.get(stripe).copied().unwrap_or(0));
-            if identity(own) != packed {
-                foreign.extend((packed != 0).then_some(stripe));
-                loose.extend(own.map(|piece| Loose { key: (stripe, identity(own)), bytes: piece.lanes().read() }));
-            }
-        }
+        let is_packed = |stripe: usize| identity(view.get(stripe)) == table.pieces.get(stripe).copied().unwrap_or(0);
+        let foreign = (0..table.stripes.len()).filter(|&slot| !is_packed(table.stripes[slot] as usize)).collect();
+        let others = (0..view.stripes()).filter(|&stripe| !is_packed(stripe));
+        let loose = |stripe| {
+            view.get(stripe).map(|piece| Loose { key: (stripe, identity(Some(piece))), bytes: piece.lanes().read() })
+        };
+        let loose = others.filter_map(loose).collect();
         Self { view, table, foreign, loose }
     }
 
-    /// Takes a coefficient for each stripe. Those that are missing are zeros.
-    pub fn factors(&self, mut by_stripe: Vec<u8>) -> Factors {
-        let of = |by_stripe: &[u8], stripe: usize| by_stripe.get(stripe).copied().unwrap_or(0);
-        let of_loose = self.loose.iter().map(|loose| of(&by_stripe, loose.key.0)).collect();
-        self.foreign.iter().for_each(|&stripe| by_stripe.get_mut(stripe).into_iter().for_each(|factor| *factor = 0));
-        let by_slot = self.table.stripes.iter().map(|&stripe| of(&by_stripe, stripe as usize)).collect();
-        Factors { by_slot, of_loose }
+    /// Each stripe's coefficient is at its `position` in each of so many `lanes`. Those that are missing are zeros.
+    pub fn factors(&self, lanes: usize, given: &[Vec<u8>], position: impl Fn(usize) -> usize) -> Factors {
+        let (slots, of_a_lane) = (self.table.stripes.len(), self.table.stripes.len() + self.loose.len());
+        let mut all = vec![0; lanes * of_a_lane];
+        for (own, given) in all.chunks_mut(of_a_lane.max(1)).zip(given) {
+            let of = |stripe: usize| given.get(position(stripe)).copied().unwrap_or(0);
+            own.iter_mut().zip(&self.table.stripes).for_each(|(factor, &stripe)| *factor = of(stripe as usize));
+            own[slots..].iter_mut().zip(&self.loose).for_each(|(factor, loose)| *factor = of(loose.key.0));
+            self.foreign.iter().for_each(|&slot| own[slot] = 0);
+        }
+        Factors { all, slots, of_a_lane }
+    }
+}
+
+impl Factors {
+    pub fn by_slot(&self, lane: usize) -> &[u8] {
+        &self.all[lane * self.of_a_lane..][..self.slots]
+    }
+
+    pub fn of_loose(&self, lane: usize) -> &[u8] {
+        &self.all[lane * self.of_a_lane..][self.slots..self.of_a_lane]
     }
 }
