@@ -11,6 +11,7 @@ use crate::{Fingerprint, Query, QueryLengthError, Scheme};
 const BYTES: usize = size_of::<Fingerprint>();
 
 /// For each lane, the fingerprint of each stripe's piece.
+#[derive(Clone)]
 pub struct FingerprintTable(Vec<Vec<[u8; BYTES]>>);
 
 /// A sum of very many fingerprints, each times a weight that is no secret. Those of equal weight are added first, so there
@@ -22,6 +23,11 @@ impl FingerprintTable {
     /// Of so many empty stripes.
     pub fn new(lanes: usize, stripes: usize) -> Self {
         Self(vec![vec![[0; BYTES]; stripes]; lanes])
+    }
+
+    /// Adds empty stripes at the end, or drops the last ones.
+    pub fn resize(&mut self, stripes: usize) {
+        self.0.iter_mut().for_each(|lane| lane.resize(stripes, [0; BYTES]));
     }
 
     /// Enters those of one piece's lanes.

@@ -22,6 +22,8 @@ pub struct Edition {
     pub view: View<Sketch>,
     pub bytes: usize,
     table: Mutex<Option<Arc<Table>>>,
+    /// Of all editions, the one whose table was made last.
+    tabulated: Arc<Mutex<Weak<Edition>>>,
 }
 
 /// What is remembered of a piece.
@@ -39,12 +41,14 @@ pub struct Editions<P> {
     /// The edition of the last such view. It outlasts it, or a server that lacked a piece for a while would load all anew.
     newest: Option<Arc<Edition>>,
     sketches: HashMap<Digest, Weak<Sketch>>,
+    tabulated: Arc<Mutex<Weak<Edition>>>,
     count: u64,
 }
 
 impl<P: Stored> Editions<P> {
     pub fn new() -> Self {
-        Self { all: Vec::new(), upcoming: Weak::new(), newest: None, sketches: HashMap::new(), count: 0 }
+        let (all, upcoming, newest, sketches, tabulated, count) = Default::default();
+        Self { all, upcoming, newest, sketches, tabulated, count }
     }
 
     /// Returns whether that is news.
@@ -79,7 +83,8 @@ impl<P: Stored> Editions<P> {
             }
         }
         self.count += 1;
-        let edition = Arc::new(Edition { id: self.count, view, bytes, table: Mutex::default() });
+        let (table, tabulated) = (Mutex::default(), self.tabulated.clone());
+        let edition = Arc::new(Edition { id: self.count, view, bytes, table, tabulated });
         self.all.push((Arc::downgrade(source), edition.clone()));
         let older = self.all.iter().rev().skip(WITH_TABLES);
         older.filter_map(|(_, older)| older.table.try_lock()).for_each(|mut table| *table = None);
@@ -113,12 +118,52 @@ impl Edition {
         Some(table)
     }
 
-    /// That of the whole pieces, which every query needs.
-    pub fn table(&self, lanes: usize) -> Option<Arc<Table>> {
-        let mut table = self.table.lock();
-        if table.is_none() {
-            *table = self.tabulate(lanes, |sketch| sketch.fingerprints.get()).map(Arc::new);
+    /// That of the whole pieces, which every query needs. It is made from another's if possible, as a walk over all takes 9 ms.
+    pub fn table(self: &Arc<Self>, lanes: usize) -> Option<Arc<Table>> {
+        let mut own = self.table.lock();
+        if own.is_none() {
+            let base = self.tabulated.lock().upgrade().and_then(|it| Some((it.clone().table.try_lock()?.clone()?, it)));
+            let mut table = base.as_ref().map_or_else(|| Table::new(lanes, 0), |(table, _)| Table::clone(table));
+            table.resize(self.view.stripes());
+            let empty = Fingerprints::from(vec![Fingerprint::default(); lanes]);
+            for (stripe, sketch) in self.differences(base.as_ref().map(|(_, base)| &**base)) {
+                table.set(stripe, sketch.map_or(Some(&empty), |sketch| sketch.fingerprints.get())?);
+            }
+            (*own, *self.tabulated.lock()) = (Some(table.into()), Arc::downgrade(self));
         }
-        table.clone()
+        own.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternfold_scheme::Fingerprinter;
+    use lanternfold_server::scan::WidePiece;
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn a_table_that_is_made_from_any_other_is_the_one_that_a_walk_gives() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let (fingerprinter, mut editions) = (Fingerprinter::new(64, &mut rng), Editions::new());
+        let (mut view, mut views) = (View::default(), Vec::new());
+        for _ in 0..200 {
+            view.resize(rng.random_range(20..40));
+            for _ in 0..5 {
+                let piece = Arc::new(WidePiece { root: Digest(rng.random()), range: None, length: 32 });
+                view.set(rng.random_range(0..40), rng.random_bool(0.7).then_some(piece));
+            }
+            editions.prepare(views.push_mut(Arc::new(view.clone())));
+            for sketch in editions.wanted()[0].view.pieces() {
+                sketch.fingerprints.get_or_init(|| sketch.root.0.chunks(16).map(|it| fingerprinter.of(it)).collect());
+            }
+            let edition = editions.of(&views[views.len().saturating_sub(rng.random_range(1..30))]);
+            let weights = Vec::from_iter((0..2 * 40).map(|_| rng.random_range(1..=255)));
+            let weigh = |table: &Table| table.weigh([(0, &weights[..])].into_iter());
+            let walked = edition.tabulate(2, |sketch| sketch.fingerprints.get()).unwrap();
+            assert!(weigh(&edition.table(2).unwrap()) == weigh(&walked));
+        }
     }
 }
