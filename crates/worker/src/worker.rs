@@ -209,9 +209,12 @@ impl Holding {
             self.views.lock().insert(new.id, view);
         }
         // The view that came last may have been an old one, and the scan must not keep its pieces once it is dropped.
-        if !changes.dropped_views.is_empty() {
-            let newest = self.views.lock().values().next_back().cloned();
-            self.scan.prepare(newest.unwrap_or_default());
+        let newest = self.views.lock().values().next_back().cloned();
+        match (&self.scan, newest) {
+            // It is behind the other workers. The next shelf has nearly the same pieces, so they stay packed.
+            (Kind::Shelf(scan), None) => scan.forget_dropped(),
+            (scan, newest) if !changes.dropped_views.is_empty() => scan.prepare(newest.unwrap_or_default()),
+            _ => {}
         }
         Ok(())
     }
@@ -276,5 +279,29 @@ impl Admitted for OwnServer {
                 encode(&self.0.report())
             }
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::messages::NewView;
+
+    #[test]
+    fn a_shelf_that_is_left_without_a_view_stays_packed_but_for_the_pieces_that_are_dropped() {
+        let worker = Worker::new(PublicKey([0; 32]), None, Scanner::new(0), Box::new(|_, _, _| unreachable!()));
+        let shelf = || Changes { is_shelf: true, lanes: 1, width: 128, ..Changes::default() };
+        let holding = worker.open(&shelf()).unwrap();
+        let Kind::Shelf(scan) = &holding.scan else { panic!("it is a shelf") };
+        let packed_after = |changes| holding.change(changes).map(|()| scan.packing().pieces).unwrap();
+
+        let roots = Vec::from_iter((0..96).map(|nth| Digest([nth; 32])));
+        let pieces = roots.iter().map(|&root| (root, vec![7; 128].into())).collect();
+        let differences = roots.iter().copied().map(Some).enumerate().collect();
+        let views = vec![NewView { id: 1, base: None, stripes: roots.len(), differences }];
+        assert_eq!(packed_after(Changes { pieces, views, ..shelf() }), 96);
+        assert_eq!(packed_after(Changes { dropped_views: vec![1], ..shelf() }), 96);
+        assert_eq!(packed_after(Changes { dropped_pieces: roots[..2].into(), ..shelf() }), 94);
+        assert_eq!(packed_after(Changes { dropped_pieces: roots, ..shelf() }), 0);
     }
 }

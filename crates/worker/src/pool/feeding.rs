@@ -1,10 +1,13 @@
-//! Keeping one worker up with its server, an update at a time. No commit waits for this, and no other worker does.
+//! Keeping one worker up with its server, in numbered updates. No commit waits for this, and no other worker does.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt};
 use lanternfold_protocol::timing::{CHORE_PAUSE, RETRY_PAUSE, WATCH_PAUSE};
 use lanternfold_protocol::trust::Digest;
 use lanternfold_protocol::trust::encoding::{decode, encode};
@@ -16,17 +19,34 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::editions::{Edition, Sketch};
 use super::machine::{Holding, Machine};
 use super::{Piece, Pool};
-use crate::messages::{Changes, LEASE, NewView, Order, Update};
+use crate::messages::{Changes, LEASE, NewView, Order, Report, Update};
 
-/// For each holding. A commit's pieces wait for the update that is under way, so that must be short.
-const PIECES_IN_AN_UPDATE: usize = 32;
-const READ_AT_ONCE: usize = 8;
+/// For each holding. A commit's pieces wait for the updates that are under way, so those must be short.
+const PIECES_IN_AN_UPDATE: usize = 16;
+/// One is being read, one is on the link, and one is being taken in.
+const UPDATES_UNDER_WAY: usize = 3;
+const RECENT_PIECES: usize = 128;
 /// A longer update has a connection of its own, so that queries do not wait behind it.
 const SHORT_UPDATE_BYTES: usize = 1 << 20;
 
 /// The pieces that were read last. Workers that load together go through them in one order, so each is read once.
 #[derive(Default)]
 pub struct Recent(VecDeque<(Digest, Instant, Arc<OnceCell<Bytes>>)>);
+
+/// One worker, from when it is emptied.
+struct Session<'a> {
+    id: u64,
+    machine: &'a Machine,
+    /// How many steps it has taken, as far as we have heard.
+    confirmed: AtomicU64,
+}
+
+/// An update, and the editions that each holding has after it.
+struct Step {
+    number: u64,
+    update: Bytes,
+    editions: Vec<(Weak<Holding>, BTreeSet<u64>)>,
+}
 
 /// How far one holding has been sent.
 struct Feed {
@@ -49,64 +69,98 @@ impl<P: Piece> Pool<P> {
 
     /// Fails when the worker can no longer be taken to have what it was sent.
     async fn session(self: &Arc<Self>, machine: &Machine, bulk: &dyn Link, shard: &dyn Shard) -> Result<(), Refusal> {
-        let (session, mut step, mut due) = (rand::random(), 0, Instant::now());
-        let mut feeds: BTreeMap<u64, Feed> = BTreeMap::new();
+        let session = &Session { id: rand::random(), machine, confirmed: 0.into() };
+        let steps = futures::stream::unfold((0, BTreeMap::new()), |(number, mut feeds)| async move {
+            Some((self.next_step(session, number, &mut feeds, shard).await?, (number + 1, feeds)))
+        });
+        let deliveries = steps.map(|step| self.deliver(session, step, bulk).boxed());
+        let mut delivered = deliveries.buffered(UPDATES_UNDER_WAY).boxed();
+        while let Some(step) = delivered.next().await.transpose()?.flatten() {
+            for (holding, sent) in step.editions.into_iter().filter_map(|(it, sent)| Some((it.upgrade()?, sent))) {
+                *holding.editions.lock() = (!sent.is_empty()).then_some(sent);
+            }
+            session.confirmed.fetch_add(1, Relaxed);
+            self.fed.notify_waiters();
+        }
+        Ok(())
+    }
+
+    /// Waits until there is something to send, unless the worker is dismissed. It runs ahead only through a backlog.
+    async fn next_step(
+        self: &Arc<Self>,
+        session: &Session<'_>,
+        number: u64,
+        feeds: &mut BTreeMap<u64, Feed>,
+        shard: &dyn Shard,
+    ) -> Option<Step> {
+        if feeds.values().all(|feed| feed.backlog.is_empty()) {
+            self.until_turn(session, number).await;
+        }
+        // An empty one is sent too, to learn how the worker is doing.
+        let (machine, due) = (session.machine, Instant::now() + if number > 0 { WATCH_PAUSE } else { Duration::ZERO });
         loop {
             let stirred = self.stirred.notified();
             machine.state.lock().holdings.retain(|holding| holding.strong_count() > 0);
             let (held, before) = (machine.state.lock().holdings.clone(), feeds.len());
-            let (mut holdings, mut next) = (Vec::new(), Vec::new());
+            let (mut holdings, mut editions) = (Vec::new(), Vec::new());
             let lacks_documents = held.iter().filter_map(Weak::upgrade).any(|it| !it.is_shelf() && !it.is_loaded());
             for holding in held.iter().filter_map(Weak::upgrade) {
                 let most = if holding.is_shelf() && lacks_documents { 0 } else { PIECES_IN_AN_UPDATE };
                 let feed = feeds.entry(holding.id).or_insert_with(Feed::new);
                 holdings.push(self.changes(&holding, feed, most, shard).await);
-                let sketches = feed.backlog.iter().take(most).filter_map(Weak::upgrade);
-                next.extend(sketches.map(|sketch| (holding.is_shelf(), sketch.root)));
+                editions.push((Arc::downgrade(&holding), feed.editions.clone()));
             }
             feeds.retain(|&id, _| holdings.iter().any(|changes| changes.holding == id));
             if self.dismiss(machine, before + feeds.len() > 0) {
-                return Ok(());
+                return None;
             }
-            if holdings.iter().all(Changes::is_empty) && feeds.len() == before && Instant::now() < due {
-                _ = timeout_at(due, stirred).await;
-                continue;
+            if !holdings.iter().all(Changes::is_empty) || feeds.len() != before || Instant::now() >= due {
+                let update = encode(&Order::Update(Update { session: session.id, step: number, holdings })).into();
+                return Some(Step { number, update, editions });
             }
-
-            let update = Bytes::from(encode(&Order::Update(Update { session, step, holdings })));
-            let link = if update.len() > SHORT_UPDATE_BYTES { bulk } else { &*machine.link };
-            let sending = async {
-                let began = Instant::now();
-                while let Err(why) = self.send(machine, link, update.clone()).await {
-                    if self.dismiss(machine, false) {
-                        return Some(Ok(()));
-                    } else if why == Refusal::Missing || began.elapsed() > LEASE {
-                        return Some(Err(why));
-                    } else if why != Refusal::Broken {
-                        sleep(RETRY_PAUSE).await;
-                    }
-                }
-                None
-            };
-            let next = Vec::from_iter(next.into_iter().map(|(is_shelf, root)| self.read(is_shelf, root, shard)));
-            let reading = futures::stream::iter(next).buffered(READ_AT_ONCE).count();
-            if let (Some(end), _) = tokio::join!(biased; sending, reading) {
-                return end;
+            match session.confirmed.load(Relaxed) < number {
+                true => self.until_turn(session, number).await,
+                false => _ = timeout_at(due, stirred).await,
             }
-            // The next is sent even if it is empty, to learn how the worker is doing.
-            (step, due) = (step + 1, Instant::now() + WATCH_PAUSE);
-            for holding in held.iter().filter_map(Weak::upgrade) {
-                let sent = &feeds[&holding.id].editions;
-                *holding.editions.lock() = (!sent.is_empty()).then(|| sent.clone());
-            }
-            self.fed.notify_waiters();
         }
     }
 
-    async fn send(&self, machine: &Machine, link: &dyn Link, update: Bytes) -> Result<(), Refusal> {
-        let report = link.call(update).await.and_then(|reply| Ok(decode(&reply)?));
-        self.note(machine, report.clone());
-        report.map(drop)
+    /// Returns the step once the worker has taken it, or nothing if the worker is dismissed.
+    async fn deliver(&self, session: &Session<'_>, step: Step, bulk: &dyn Link) -> Result<Option<Step>, Refusal> {
+        let (machine, is_ahead) = (session.machine, session.confirmed.load(Relaxed) < step.number);
+        let link = if is_ahead || step.update.len() > SHORT_UPDATE_BYTES { bulk } else { &*machine.link };
+        let send = async || link.call(step.update.clone()).await.and_then(|reply| Ok(decode::<Report>(&reply)?));
+        if is_ahead {
+            // A failure says nothing yet, since it may have passed the step before.
+            if let Ok(report) = send().await {
+                self.note(machine, Ok(report));
+                return Ok(Some(step));
+            }
+            self.until_turn(session, step.number).await;
+        }
+        let began = Instant::now();
+        loop {
+            let report = send().await;
+            self.note(machine, report.clone());
+            match report {
+                Ok(_) => return Ok(Some(step)),
+                Err(_) if self.dismiss(machine, false) => return Ok(None),
+                Err(why) if why == Refusal::Missing || began.elapsed() > LEASE => return Err(why),
+                Err(Refusal::Broken) => {}
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// Returns once the worker has confirmed every step before this one.
+    async fn until_turn(&self, session: &Session<'_>, number: u64) {
+        loop {
+            let fed = self.fed.notified();
+            if session.confirmed.load(Relaxed) == number {
+                return;
+            }
+            fed.await;
+        }
     }
 
     /// What to send next, which from now on counts as sent. It has at `most` so many pieces.
@@ -145,8 +199,7 @@ impl<P: Piece> Pool<P> {
             let count = feed.backlog.len().min(most - changes.pieces.len());
             let sketches = feed.backlog.drain(..count).filter_map(|sketch| sketch.upgrade());
             let cuts: Vec<_> = sketches.map(|sketch| self.clone().cut(holding.clone(), sketch, shard)).collect();
-            let cuts: Vec<_> = futures::stream::iter(cuts).buffered(READ_AT_ONCE).collect().await;
-            changes.pieces.extend(cuts.into_iter().flatten());
+            changes.pieces.extend(join_all(cuts).await.into_iter().flatten());
             if !feed.backlog.is_empty() {
                 break;
             }
@@ -214,7 +267,7 @@ impl Recent {
         if let Some((.., lanes)) = self.0.iter().rfind(|(other, ..)| *other == root) {
             return lanes.clone();
         }
-        if self.0.len() == 4 * PIECES_IN_AN_UPDATE {
+        if self.0.len() == RECENT_PIECES {
             self.0.pop_front();
         }
         self.0.push_back_mut((root, Instant::now(), Arc::default())).2.clone()

@@ -1,8 +1,10 @@
 //! Keeping the [`Shelf`] up with the server's wide rows, as far as the workers have memory to spare for them.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 
+use futures::FutureExt;
 use lanternfold_protocol::offload;
 use lanternfold_protocol::timing::{CHORE_PAUSE, RETENTION};
 use lanternfold_server::scan::{Needed, Shard, WidePiece};
@@ -13,8 +15,9 @@ use super::machine::Holding;
 use super::shelf::{Placed, Shelf};
 use super::{Piece, Pool, State};
 
-/// A shelf is of no use until the workers have all of it, so one has at most so many new pieces: 67 MB.
-const STEP: usize = 256;
+/// A shelf is of no use until the workers have all of it, and the link rests after each. So one has as many new pieces as come in
+/// a second or two, from 67 to 540 MB.
+const STEPS: RangeInclusive<usize> = 256..=2048;
 
 /// The newest shelf, and those that queries still name.
 pub struct Shelves {
@@ -56,7 +59,7 @@ impl Shelves {
 impl<P: Piece> Pool<P> {
     /// Takes a step each second, or while the shelf is filling, as soon as the workers have taken the last.
     pub(super) async fn keep_shelf(&self, shard: &dyn Shard) {
-        let (mut edition, mut room) = (None, 0);
+        let (mut edition, mut room, mut step) = (None, 0, *STEPS.start());
         loop {
             let (has_workers, may_grow) = {
                 let state = self.state.lock();
@@ -66,19 +69,20 @@ impl<P: Piece> Pool<P> {
             };
             let offered = if has_workers { shard.wide_pieces().await } else { Vec::new() };
             let shelf = self.shelves.lock().note_newest(may_grow);
-            let (left_out, step) = (shelf.left_out, if may_grow { STEP } else { 0 });
+            let (left_out, new) = (shelf.left_out, if may_grow { step } else { 0 });
             if has_workers || shelf.view.pieces().next().is_some() {
-                let next = offload(move || shelf.towards(&offered, room, step)).await;
+                let next = offload(move || shelf.towards(&offered, room, new)).await;
                 if next.left_out > 0 && left_out == 0 {
                     tracing::warn!(bytes = next.left_out, "the workers lack memory for some long documents");
                 }
                 edition = Some(self.put_up(next.into()));
             }
             let is_filling = self.shelves.lock().newest.is_filling;
-            match edition.filter(|_| is_filling) {
-                Some(edition) => _ = timeout(CHORE_PAUSE, self.until_held(edition)).await,
-                None => sleep(CHORE_PAUSE).await,
-            }
+            let was_quick = match edition.filter(|_| is_filling) {
+                Some(edition) => timeout(CHORE_PAUSE, self.until_held(edition)).await.is_ok() && may_grow,
+                None => sleep(CHORE_PAUSE).map(|()| false).await,
+            };
+            step = if was_quick { step * 2 } else { step / 2 }.clamp(*STEPS.start(), *STEPS.end());
         }
     }
 
