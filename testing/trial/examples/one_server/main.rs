@@ -6,6 +6,7 @@
 //! query was due. Every answer is checked. Each step prints one line of JSON.
 
 mod load;
+mod peer;
 mod shard;
 mod stage;
 mod workers;

@@ -7,18 +7,15 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use lanternfold_disk::{Disk, Folder};
 use lanternfold_net::transport::{Dialer, bind, serve};
 use lanternfold_node::settings::{NodeKeys, NodeSettings, write, write_toml};
 use lanternfold_protocol::catalog::{Catalog, Commit, CommitAttempt, Head, History, Manifest};
-use lanternfold_protocol::messages::{
-    Call, GetHoldings, GetStatus, Holdings, Publish, Request, Stage as StageCommit, State, Status,
-};
+use lanternfold_protocol::messages::{GetStatus, Publish, Stage as StageCommit, State, Status};
 use lanternfold_protocol::scanning::WorkerState;
 use lanternfold_protocol::trust::encoding::encode;
 use lanternfold_protocol::trust::{Role, SealingKey, Signed, SigningKey};
-use lanternfold_protocol::{AccessControl, Account, Members, Membership, Refusal, Service};
+use lanternfold_protocol::{AccessControl, Members, Membership};
 use lanternfold_scheme::Scheme;
 use lanternfold_server::store::{File, head_file, piece_file};
 use lanternfold_testbed::enlist;
@@ -29,6 +26,7 @@ use tokio::net::TcpListener;
 use tokio::time::{interval, sleep};
 
 use crate::Arguments;
+use crate::peer::Peer;
 use crate::shard::{Summaries, Summariser};
 
 pub struct Stage {
@@ -57,8 +55,6 @@ pub struct ServerProcess {
     child: Child,
     monitor: SocketAddr,
 }
-
-struct Peer(Head);
 
 impl Stage {
     /// Returns once the server is ready.
@@ -213,25 +209,5 @@ impl Drop for ServerProcess {
     fn drop(&mut self) {
         _ = self.child.kill();
         _ = self.child.wait();
-    }
-}
-
-#[async_trait::async_trait]
-impl Service for Peer {
-    async fn handle_for(self: Arc<Self>, _: &Arc<Account>, request: Request) -> Result<Bytes, Refusal> {
-        match request {
-            // They have run on, or the server would wait for a librarian.
-            Request::GetStatus(_) => GetStatus::reply(Ok(Status {
-                head: Some(self.0),
-                state: State::Ready,
-                applied: 1,
-                ..Status::default()
-            })),
-            // A server is not ready until it knows that nothing is staged, and removes only what others have replaced.
-            Request::GetHoldings(_) => {
-                GetHoldings::reply(Ok(Holdings { whole_since: Some(0), staged: Vec::new(), given_up_at: 0 }))
-            }
-            _ => Err(Refusal::Missing),
-        }
     }
 }

@@ -19,9 +19,9 @@ pub struct Workers {
     /// Have the others hold copies, and not parities
     #[arg(long)]
     copies: bool,
-    /// Give each worker one of these cores [default: all share all]
+    /// Give each worker one of these cores, or ranges of cores [default: all share all]
     #[arg(long, value_name = "CORE,...", value_delimiter = ',')]
-    worker_cores: Vec<usize>,
+    worker_cores: Vec<String>,
     /// Kill this many of them after each step
     #[arg(long, default_value_t = 0)]
     pub lose: usize,
@@ -41,8 +41,8 @@ impl Workers {
             create_folder(&worker.settings.with_file_name(""))?;
             write_toml(&worker.settings.with_file_name(WorkerSettings::KEYS), &NodeKeys { signing })?;
             write_toml(&worker.settings, &WorkerSettings { server, listen, scan, scan_threads: None })?;
-            if let Some(core) = self.worker_cores.get(index) {
-                worker.command.splice(..0, ["taskset", "--cpu-list", &core.to_string()].map(Into::into));
+            if let Some(cores) = self.worker_cores.get(index) {
+                worker.command.splice(..0, ["taskset", "--cpu-list", cores].map(Into::into));
             }
             processes.push_mut(worker).start()?;
         }
