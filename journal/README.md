@@ -62,7 +62,8 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [index-blocks](decisions/index-blocks.md) | Where does the index of the text lie, and how are 16 of its blocks fetched for less than one document costs? |
 | [hands](decisions/hands.md) † | How does a search get by with two passes over the index, and what did the design on paper forget? |
 | [lists-of-runs](decisions/lists-of-runs.md) | How are phrases found in a smaller index, with no further round and no copy of the texts in records? |
-| [following through purges](decisions/following-through-purges.md) | How are new documents found in seconds after a restart or during a purge, and what would a sweep take? |
+| [following through purges](decisions/following-through-purges.md) | How are new documents found in seconds after a restart or during a purge? |
+| [sweeps](decisions/sweeps.md) | How does a purge take a document out of a large index without the other texts? |
 | [one-typed-word](decisions/one-typed-word.md) | How is `§2254(d)(1)` or `post-conviction` matched as one word, on an index that has only its pieces? |
 | [one-parser-of-citations](decisions/one-parser-of-citations.md) | Why does one parser read every citation, and which forms does it know? |
 | [readings-and-serials](decisions/readings-and-serials.md) | How is a phrase found across footnotes and page ends, and how does the index name a document? |
@@ -186,7 +187,7 @@ These are the entries of [`measurements/`](measurements). Their raw data is in [
 
 | Entry | What was run |
 | --- | --- |
-| [a-thousand-machines](measurements/a-thousand-machines.md) | What does the first tenant's library wait and carry on hundreds of small workers? |
+| [a-thousand-machines](measurements/a-thousand-machines.md) | What does the first tenant's library wait and carry on 500 machines, and through a partition and a power cut? |
 | [ten-million](measurements/ten-million.md) | What does the whole of ten million documents carry, and what is full first? |
 | [where-the-time-goes](measurements/where-the-time-goes.md) | The peak beside its limit: which phases and which machines hold a read up? |
 | [peak-on-three-libraries](measurements/peak-on-three-libraries.md) | At `4d0bcc67`: is the wait with 6 down only a matter of capacity? |
