@@ -114,3 +114,9 @@ The histories of the second sitting's two runs, taken together, have 15,942 oper
 - We rehearsed with 9,000 documents, which showed that the bench worked and nothing of what grows. A server with the real number of stripes, and small slots, takes 20 s to make, and would have shown the cost of the ranges.
 - We began with the peak. A light load first would have given a table, and the first sitting's machines were the better ones.
 - The bench waits for every worker, so the slowest machine set the price of each sitting.
+
+## The third sitting
+
+Each kind of query now has [its own places](../decisions/places-for-each-kind.md), and the index's scan and the workers' loading are quicker. One share carries its part of the peak on one machine. The questions are the first four, and:
+
+5. Do the servers' links carry the peak with 6 paused? By calculation they are the next limit.

@@ -277,3 +277,30 @@ We guessed that the relays' intake set that capacity, since they asked for six s
 1. What does a caseworker now wait on 40 servers of 8 cores, in turn with the build before? The kernel and the price of sums have changed, and one machine has no slow servers.
 2. Is a `traffic_price` of 0.45, which did best in one turn, better than 0.25?
 3. What do 12 slow servers cost, how fast do six wiped ones rebuild under the load, and what does an import of 1,000 documents a second cost readers? Those have only been simulated, or calculated.
+
+### The sitting
+
+**It could not measure the main number.** The machines were Zen 4, and their hosts took 2 to 4 cores from about six of the servers. So even 400 reads a second were at the edge with 6 paused.
+We ended the turns after one each, since they followed the hosts and not the builds. `a` is `d5d8acfe`, and `b` is `41f39653`. Neither's checker found a violation, in 19,809 and 77,047 operations.
+
+    bench/caseworkers-tables show bench/results/where-41f39653
+
+| 400 a second, on the line, in the order run | Healthy | The median server's scan | 6 paused | The median server's scan | The last server's |
+| --- | --- | --- | --- | --- | --- |
+| `d5d8acfe` | 334 / 513 | 124 | 669 / 1,935 | 138 | 472 |
+| `41f39653` | 390 / 604 | 118 | 862 / 1,457 | 136 | 633 |
+| That, with `traffic_price = 0.45` | 321 / 516 | 108 | 931 / 1,654 | 126 | 686 |
+
+So the new build's median was **worse** in this one comparison, and its p99 better. The servers that were last read their memory in 58 to 74 ms during the first turn, and in 61 to 109 during the second. The second question has no answer, and the price stays.
+
+On all 40 at once, with its variants in turn, the kernel's pass took 0.84 of its former time at a batch of 32, 0.93 at 48, 0.98 at 64 and the same at 96. Such servers scan batches of 50 and more, so they gain little.
+
+| The hard cases, at 250 a second, beside the relays | The wait | Its control | Times that | Refused |
+| --- | --- | --- | --- | --- |
+| An import of 1,000 documents a second, of which 695 were stored a second | 250 / 475 | 215 / 391, half a minute before | 1.2 / 1.2 | 0 |
+| 12 servers run a fifth of the time | 5,568 / refused | 215 / 391 | | 49% |
+
+**Why 12 slow servers are an overload here.** A read needs 32 servers, so at least 4 of the 12. Each of those had 1.5 cores, which multiply about 90 queries a second. So the most that any rule could serve is 12 × 90 / 4 = 270 a second, with batches so large that a turn takes over a second.
+To stay within twice the wait, the rate must be a small part of that. It would take reading from 28, whose queries are too large for a caseworker's line.
+
+**The wipe is void.** The bench started each server again while the killed one still held its port, so the run had six dead servers.
