@@ -35,8 +35,13 @@ A server's ranges start with 1,536 places. Places grow by what finishes, and the
 | Offered, of the capacity | Served, of it | Readers sent, of what was due | The longest answer, and refusal | Plain reads' median / p99 in ms, where alone they take 86 / 90 |
 | --- | --- | --- | --- | --- |
 | Searches, twice, through 16 relays | 1.03 | 1.5 | 2.2 s, and 47 ms | 85 / 90 |
+| The same before | 0.58 | 7.5 | 10.9 s, and 10.7 | 276 / 2,093, and 63 of 280 refused |
 | Searches, three times, through one | 0.88 | 1.0 | 4.0 s, and 4.4 | 88 / 94 |
+| The same before | 1.27, much of it after the flood | 3.7 | 17.2 s, and 6.0 | 141 / 1,624, and 186 refused |
 | Long reads, twice, through 16 | 0.68 | 2.1 | 4.2 s, and 3.9 | 86 / 91 |
+| The same before | 0.29 | 3.4 | 23.2 s, and 23.0 | 86 / 89 |
+
+Each row is one run. No plain read is refused now, and at 0.9 of the capacity nothing is refused or sent twice. The changes were not timed apart.
 
 ## Bytes
 
