@@ -204,8 +204,7 @@ pub fn is_litter(path: &str) -> bool {
     let is_a_draft = |id: &str| id.len() == 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit());
     // Each maker has a spelling of its own, such as `.Trash-1000`, `.dtrash` and `@Recently-Snapshot`.
     let is_a_store = |part: &str| {
-        part.starts_with(['.', '@'])
-            && !part.contains(' ')
+        (part.starts_with('.') || part.starts_with('@') && !part.contains(' '))
             && ["trash", "recycle", "snapshot"].iter().any(|word| part.contains(word))
     };
     path.to_lowercase().split('/').any(|part| {
@@ -269,7 +268,7 @@ mod tests {
     fn what_systems_leave_in_a_folder_is_litter_and_peoples_files_are_not() {
         let litter = "a/.DS_Store|THUMBS.DB|a/~$ply.docx|~WRL0001.tmp|.~lock.a.odt#|__MACOSX/a/b.pdf|a/._b.pdf|.git/HEAD|\
             #recycle/a/b.pdf|a/@Recycle/b|.snapshot/hourly.0/a|.stversions/a~1.txt|.dropbox.cache/a|lost+found|.Trash/a|\
-            .Trash-1000/files/a|.trashed-17-a.pdf|.dtrash/a|.SyncTrash/a|Recycle Bin/a|@Recently-Snapshot/a|_gsdata_/_saved_/a|.@__thumb/a";
+            .Trash-1000/files/a|.trashed-17-a b.pdf|.dtrash/a|.SyncTrash/a|Recycle Bin/a|@Recently-Snapshot/a|_gsdata_/_saved_/a|.@__thumb/a";
         assert!(litter.split('|').all(is_litter));
         assert!(
             !"a/.notes|~draft.pdf|$500 fine.pdf|a._b.pdf|thumbs.db.pdf|b.tmp|recycle/a|Trash/a|snapshot.png|@Trash hauling/a"
