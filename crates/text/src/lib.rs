@@ -61,7 +61,7 @@ pub use words::without_unseen;
 /// Changes with anything after which a reader would misread the blocks, the stemmer too.
 pub const FORMAT: u8 = 10;
 /// Rises with that, and whenever files are read or cut into words otherwise. An indexer then reads them all anew.
-pub const READING: u8 = 11;
+pub const READING: u8 = 12;
 
 /// The stems of a document's words in order, which is what a reference ranking should be given.
 pub fn stems(text: &str) -> Vec<String> {
