@@ -49,7 +49,7 @@ whose load was 110 to 260, in the optimised dev profile. So memory was slow, and
 | 26,400 | Packed | 208 | 132 | 113 | 46 |
 
 **We had counted multiplications, and expected a twelfth.** But packs multiply for 24 queries in twice the time that it takes to read them, and a lone search must still read everything once. So it gains 1.6 times,
-and eight at once 2.5 times, beside the round of records, which no longer covers the lists. "Two passes" is true of the multiplying only. With two packs in a pile, the cost of each call to the kernel probably counts too. At ten million there are eight, which was not run.
+and eight at once 2.5 times, beside the round of records, which no longer covers the lists. "Two passes" is true of the multiplying only. With two packs in a pile, the cost of each call to the kernel probably counts too. At ten million there are four, and [it did](one-share-at-the-peak.md#the-indexs-scan).
 
 Loose piles lose, and bands four times as wide gained only a third. So we raised the threshold from 576 stripes to 13,824, where each pile fills a pack. That is about 1.2 million texts. Below it, fewer piles with fewer hands,
 or packs of fewer rows, would be the things to try.

@@ -18,7 +18,7 @@ The server checks every sum by fingerprints, as for documents.
 | A circle for each range | The first range has 170 times the pieces of the last, and equal weights would make it the slowest by far |
 | All of the class, or none | A library that grew past its workers' memory would fall back to the disk at once, and load 15 GB again whenever it shrank |
 | The server's own memory too | It has no fingerprints, so it would need the scrub as well. A library of that size has workers |
-| The index on the workers too | A server tells blocks by their length and not by their region, and workers that were sized for documents must go on working. Not built, and [it is wanted](../measurements/ten-million.md#what-stands-in-the-way) |
+| The index on the workers too | A server tells blocks by their length and not by their region, and workers that were sized for documents must go on working. Not built, since [it became cheap enough where it is](one-share-at-the-peak.md#the-indexs-scan) |
 
 ## What it gained
 
