@@ -80,6 +80,7 @@ These are the other entries of [`decisions/`](decisions). Read one before you ch
 | [shard-format](decisions/shard-format.md) | Why does a server keep a file for each piece, and copy them all into huge pages? |
 | [healing](decisions/healing.md) † | How does a server that is late, empty or damaged catch up, and why does its disk not fill? |
 | [long-documents-on-workers](decisions/long-documents-on-workers.md) | Where does a class of 15 GB lie, if 25 reads a second are to pass over it? |
+| [one-share-at-the-peak](decisions/one-share-at-the-peak.md) | What does each kind of request cost one real share of ten million documents, why did the index's scan fall behind, and how fast do workers load? |
 | [long-reads-at-scale](decisions/long-reads-at-scale.md) | How does a long read end when its class takes a server seconds or minutes to read? |
 | [peers-rebuild](decisions/peers-rebuild.md) | Why do its peers rebuild a wiped server's pieces? |
 | [rebuilding-once](decisions/rebuilding-once.md) | How do several wiped servers share each stripe's fetching, without talking to each other? |
