@@ -10,3 +10,7 @@ So at most one librarian tidies, and a writer who is sent on finds it.
 **Test.** The case 1160.
 
 **Cost.** If the committing librarian dies, tidying and erasing pause for that long.
+
+**What is left.** A review made within the project ran all 44 nodes on one core of a busy machine. Two of three runs exited with 7, against none of three on four cores.
+Starved nodes stay silent for longer than a link's 2 s, so librarians count too few servers, and proofs of receipts fail. Each such failure sends the writer to the next librarian, whose commits then compete with the first's until the writer's 12 s are over.
+The errors and the librarians' logs show those silences. The competing is inferred from the writer's rule, and from refusals that say another librarian is committing.

@@ -48,3 +48,4 @@ Two numbers with a point, a slash or a colon between them get such an entry too.
 | `"than $500"` | 4 | 2 | 2 |
 
 Of 28 such questions none missed a document that the scan found. `post-conviction` and `1,000` each matched two more.
+A review made within the project found that the number of the rules for reading had not risen, so an index from before would have had no `5%` for good. It has now.

@@ -66,3 +66,8 @@ So with 8 cores a purge is bound by how fast the library takes writes. Fifteen m
 ## Wrong guesses
 
 We first took a chunk with one entry less to be shorter. Its interpolative code has other midpoints, so nothing guarantees that. So pages of runs now leave a 1,024th free, and a sweep that still overfills one gives way to a build.
+
+## A review
+
+A review made within the project purged three times from 2,500 texts, once a collection's only document with a kill of the indexer meanwhile. Each was swept, and no search found the words afterwards. For two of them the indexer's files were searched for the name and the title, in vain.
+One cost showed: a case whose text had been corrected since the main part loses its list of citers to a purge of any other. Until the rebuild, Cited by has those that gave only its parties as near misses, and says that it is cut short.
