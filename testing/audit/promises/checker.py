@@ -35,6 +35,9 @@ CHECKS = {
     "two-sign": "a write was acknowledged while only one of three or more librarians was up",
     "conditional": "a write replaced another version than its condition named, or was turned down though that held",
     "synced": "after `sync` a name did not hold its file, or what a colleague wrote meanwhile was gone",
+    "moved": "a move failed, or a document was not exactly under one of its two names, or not under the new one afterwards",
+    "backed-up": "adding a night to a backup, checking it or restoring it failed",
+    "dealt": "with --hands, no search went by hands",
     "given-up": "`give-up` found a loss, though every disk was back and intact",
     "wakes": "a read of a device that had been paused waited as long again",
     "refused": "a read was answered over 2 s into an outage",
@@ -58,6 +61,10 @@ CHECKS = {
 }
 ANSWERS = ("ok", "not_found", "long")
 NOT_APPLIED = ("refused", "not_authorised", "changed", "exists")
+
+
+def is_sealed(name):
+    return name.rpartition(":")[2].startswith(SEALED)
 
 
 class Highest:
@@ -310,8 +317,8 @@ def check(lines):
     for export in (line for line in lines if "export" in line):
         if names := [line["purged"] for line in lines if line.get("purged") in export["export"] and line["at"] < export["start"]]:
             bad("purged", {"at": export["start"], "exported": names})
-        export["export"] = {name: held for name, held in export["export"].items() if not name.startswith(SEALED)}
-    logs = [[entry for entry in line["log"] if not entry["name"].startswith(SEALED)] for line in lines if "log" in line]
+        export["export"] = {name: held for name, held in export["export"].items() if not is_sealed(name)}
+    logs = [[entry for entry in line["log"] if not is_sealed(entry["name"])] for line in lines if "log" in line]
     if logs:
         commits = [entry["snapshot"] for entry in logs[0]]
         check_pace(ops, logs[0], bad)

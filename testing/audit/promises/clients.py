@@ -21,7 +21,7 @@ from endurance import NAMES
 from pieces import holders
 
 
-def run_until(end, *words, group=None):
+def run_until(end, *words, group=None) -> subprocess.CompletedProcess[str]:
     """Runs a command. `end` is None, or a signal and the seconds after which to send it."""
     if not end:
         return run(*words, timeout=PATIENCE, group=group)
@@ -36,7 +36,7 @@ def run_until(end, *words, group=None):
         return subprocess.CompletedProcess(words, process.returncode, *output)
 
 
-def exported(out):
+def exported(out) -> dict[str, str]:
     folders = {"": out / "documents"} | {folder.name.partition("-")[2] + ":": folder / "documents" for folder in out.glob("collections/*")}
     return {f"{prefix}{file.relative_to(folder)}": sha(file.read_bytes()) for prefix, folder in folders.items() for file in folder.rglob("*") if file.is_file()}
 
@@ -316,13 +316,14 @@ class Load:
         ran = run(PROGRAM, command, "--profile", self.library.home / "reader.toml", "--state", self.library.work / f"watcher-{command}", timeout=PATIENCE)
         note(status=ran.returncode, command=command, start=start, end=now(), message=ran.stderr[-600:])
 
-    def export(self):
+    def export(self, inspect=lambda files: None) -> None:
         library, start = self.library, now()
         with tempfile.TemporaryDirectory(dir=library.work) as scratch:
             ran = run(PROGRAM, "export", f"{scratch}/out", "--profile", library.home / "admin.toml", "--state", f"{scratch}/state", timeout=self.bulk_patience)
             if ran.returncode:
-                return note(broken="export", at=start, message=ran.stderr[-400:])
-            note(export=exported(Path(scratch, "out")), start=start, end=now())
+                note(broken="export", at=start, message=ran.stderr[-400:])
+            else:
+                inspect(note(export=exported(Path(scratch, "out")), start=start, end=now())["export"])
 
     def interrupted_export(self, end):
         """An export is whole once it has its index, so one that was cut short must have none."""

@@ -23,8 +23,8 @@ class Node:
         self.log, self.image, self.workers, self.disk = open(listed["log"], "a"), None, [], self.data
         self.environment, self.sync_ms = {}, Path(f"{listed['log']}.sync-ms")
         if self.role != "worker":
-            settings = Path(listed["settings"])
-            settings.write_text(f'monitor = "127.0.0.1:{self.monitor}"\n' + settings.read_text())
+            self.settings = Path(listed["settings"])
+            self.settings.write_text(f'monitor = "127.0.0.1:{self.monitor}"\n' + self.settings.read_text())
 
     def start(self):
         self.process = subprocess.Popen(self.command, stdout=self.log, stderr=self.log, group=self.group, env=os.environ | self.environment)
@@ -58,6 +58,8 @@ class Library:
             up.terminate()
         self.nodes = [Node(listed, number) for number, listed in enumerate(json.loads((self.home / "nodes.json").read_text()))]
         self.servers, self.relays, self.librarians = ([n for n in self.nodes if n.role == role] for role in ("server", "relay", "librarian"))
+        for relay in self.relays * given.hands:
+            relay.settings.write_text("trace = true\n" + relay.settings.read_text())
         run("cc", "-shared", "-fPIC", "-o", work / "slow_sync.so", Path(__file__).with_name("slow_sync.c"), check=True)
         for node in self.servers:
             node.environment = {"LD_PRELOAD": str(work / "slow_sync.so"), "SYNC_MS_FILE": str(node.sync_ms)}

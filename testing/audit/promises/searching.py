@@ -13,11 +13,12 @@ from corpus import name_of, word_of
 
 
 class Searchers:
-    def __init__(self, load: Load, importer: Importer, pace: float) -> None:
+    def __init__(self, load: Load, importer: Importer, pace: float, by_hands: bool) -> None:
         self.load, self.importer, self.library = load, importer, load.library
         self.story: dict[str, Any] = {}
         self.missed: set[int] = set()
         words = ["index", "--follow", "--profile", self.library.home / "admin.toml"]
+        words += ["--dealt-from", "1", "--swept-from", "1"] * by_hands
         with open(self.library.work / "indexer.log", "a") as log:
             self.indexer = subprocess.Popen(
                 [PROGRAM, *words, "--state", self.library.work / "indexer"], stdout=log, stderr=log
@@ -76,6 +77,14 @@ class Searchers:
                 sleep(2)
             else:
                 note(counted_as="documents that were found later", at=now())
+
+    def count_rounds(self) -> None:
+        """The relays trace every fourth retrieval, and say what it covered."""
+        traces = "".join(file.read_text() for file in self.library.home.glob("nodes/relay-*/trace.jsonl"))
+        for kind in "documents", "directory", "range", "blocks", "hands":
+            for _ in range(traces.count(f'["{kind}",')):
+                note(counted_as=f"traced retrievals of {kind}", at=now())
+        note(story="dealt", at=now(), expected=True, got='["hands",' in traces)
 
     def find_own(self) -> None:
         """A document is stored, found once it is indexed and only by those who may read it, deleted, and not found."""

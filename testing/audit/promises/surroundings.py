@@ -8,6 +8,7 @@ from clients import Command, TypeScript
 from common import PROGRAM, note, now, run, sleep, together
 from episodes import Episodes
 from network import NAME_SERVERS, SILENT, host_of, slow_line
+from nodes import Library
 
 
 def slow_lines(episodes: Episodes) -> None:
@@ -159,10 +160,37 @@ def direct_readers(episodes: Episodes) -> None:
     episodes.library.mend(nodes)
 
 
+def long_readers(episodes: Episodes) -> None:
+    """One credential keeps two reads of 1,024 slots going, perhaps with six servers down."""
+    library, load = episodes.library, episodes.load
+    load.put(load.commands[0], "widest", min(1000 * load.slot, 32 << 20))
+    nodes, end = episodes._six() if episodes.lots.random() < 0.5 else [], now() + episodes.lots.uniform(6, 10)
+    load.resting = ()
+
+    def work(device: Command) -> None:
+        while now() < end:
+            load.get(device, "widest", 1024)
+
+    profile = library.home / "reader.toml"
+    together(partial(work, Command(f"command-long-{number}", library, profile=profile)) for number in range(2))
+    library.mend(nodes)
+
+
+def rebuilds(episodes: Episodes) -> None:
+    """Six return empty under a burst of reads. As soon as they are ready, six others go."""
+    library, empty = episodes.library, episodes._fail(episodes._some(6), ("wipe",))
+    episodes.load.resting = ()
+    library.mend(empty)
+    _crowd(episodes, episodes.load.rooms * 4, 6)
+    library.await_ready(empty)
+    episodes.remade |= set(empty)
+    episodes._hold(episodes._fail(episodes._some(6, empty), Library.SILENT), 2, 3)
+
+
 SURROUNDINGS = {
     story.__name__: story
     for story in (
         *(slow_lines, silent_names, folders_away, paused_devices, split_views, trickling_relay),
-        *(thin_links, slow_servers, direct_readers),
+        *(thin_links, slow_servers, direct_readers, long_readers, rebuilds),
     )
 }
