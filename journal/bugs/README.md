@@ -88,7 +88,7 @@ and [the old changelog](../changes-until-4d0bcc67.md) has the fixes as a user sa
 | 2122 | [A fork stalled Python's `put` of a PDF for as long as the child lived](bug-2122-a-fork-stalled-a-put.md) | Partly fixed |
 | 2140 | [`put` or `sync` of an export made after a loss published deleted documents](bug-2140-an-exports-older-was-published.md) | Partly fixed |
 | 2181 | [A long read without a relay pauses for up to a minute](bug-2181-a-direct-long-read-pauses-for-a-minute.md) | Open |
-| 2182 | [An open reader does not wait for its second name server](bug-2182-an-open-reader-does-not-wait-for-names.md) | Open |
+| 2182 | [An open reader does not wait for its second name server](bug-2182-an-open-reader-does-not-wait-for-names.md) | Partly fixed |
 | 2233 | [A folder that was away for one run stopped every later sync](bug-2233-a-folder-that-was-away-once-stopped-every-sync.md) | Partly fixed |
 | 2241 | [Repeated look-ups swamped a slow name server](bug-2241-repeated-look-ups-swamped-a-slow-name-server.md) | Partly fixed |
 | 2250 | [A declared loss revives a purged document](bug-2250-a-declared-loss-revives-a-purged-document.md) | Partly fixed |

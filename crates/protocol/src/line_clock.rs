@@ -158,6 +158,12 @@ impl LineClock {
         NameWait { clock: self, began: state.read }
     }
 
+    /// A name is late, so one that was found is asked for again. Until that is answered, it is as if none had been found.
+    pub fn begin_doubt_of_names(&self) -> Option<NameWait<'_>> {
+        let found_names = std::mem::take(&mut self.state().finds_names);
+        found_names.then(|| self.begin_name_wait())
+    }
+
     fn held_up(&self) -> Duration {
         let State { held_up, held_up_from, read, .. } = *self.0.lock();
         held_up + held_up_from.map_or(Duration::ZERO, |from| from.max(read).elapsed())
@@ -332,6 +338,23 @@ mod tests {
             let ask = async |clock: &Arc<LineClock>| {
                 let _silent = clock.begin_name_wait();
                 has_found_one.then(|| clock.begin_name_wait().note_found());
+                sleep(600 * BEAT).await;
+            };
+            assert_eq!(patience_beside(ask).await, seconds);
+        }
+    }
+
+    /// Bug 2182.
+    #[tokio::test(start_paused = true)]
+    async fn it_waits_for_a_second_name_server_if_the_first_no_longer_finds_what_it_found() {
+        for (finds_it_again, seconds) in [(false, 7), (true, 2)] {
+            let ask = async |clock: &Arc<LineClock>| {
+                let _silent = clock.begin_name_wait();
+                clock.begin_name_wait().note_found();
+                sleep(USUAL_CALL).await;
+                let mut doubt = clock.begin_doubt_of_names();
+                assert!(clock.begin_doubt_of_names().is_none());
+                doubt.take_if(|_| finds_it_again).into_iter().for_each(NameWait::note_found);
                 sleep(600 * BEAT).await;
             };
             assert_eq!(patience_beside(ask).await, seconds);

@@ -203,9 +203,21 @@ impl Line {
         if let Ok(address) = self.node.address.parse() {
             return Ok(vec![address]);
         }
-        let first_wait =
-            self.dialer.clock.as_deref().filter(|_| !self.calls.health().down).map(LineClock::begin_name_wait);
-        let addresses = self.within(LINK_PATIENCE, names::addresses_of(&self.node.address)).await?;
+        let clock = self.dialer.clock.as_deref().filter(|_| !self.calls.health().down);
+        let first_wait = clock.map(LineClock::begin_name_wait);
+        let doubt = async {
+            names::until_none_is_found().await;
+            if let Some(wait) = clock.and_then(LineClock::begin_doubt_of_names) {
+                names::probe().await;
+                wait.note_found();
+            }
+            std::future::pending().await
+        };
+        let addresses = tokio::select! {
+            biased;
+            addresses = self.within(LINK_PATIENCE, names::addresses_of(&self.node.address)) => addresses?,
+            never = doubt => never,
+        };
         first_wait.into_iter().for_each(|wait| wait.note_found());
         Ok(addresses)
     }

@@ -17,8 +17,12 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
-static NAMES: LazyLock<Names> =
-    LazyLock::new(|| Names { hosts: Mutex::default(), quickest: watch::Sender::new(Duration::MAX) });
+static NAMES: LazyLock<Names> = LazyLock::new(|| Names {
+    hosts: Mutex::default(),
+    quickest: watch::Sender::new(Duration::MAX),
+    last_found: Mutex::default(),
+    probe: Host::default(),
+});
 /// Of one look-up. If every other question is lost, one host in 64 is then still late.
 const MOST_HEDGES: usize = 5;
 
@@ -27,6 +31,9 @@ struct Names {
     hosts: Mutex<BTreeMap<String, Host>>,
     /// The least time in which a look-up has found its host. Every find is told here, but for those of hedges.
     quickest: watch::Sender<Duration>,
+    last_found: Mutex<Option<String>>,
+    /// Stands for that name while it is asked for again. It keeps no address, so only a new answer counts.
+    probe: Host,
 }
 
 #[derive(Clone, Default)]
@@ -48,10 +55,11 @@ pub(super) async fn addresses_of(address: &str) -> io::Result<Vec<SocketAddr>> {
     let parts = address.rsplit_once(':').and_then(|(name, port)| Some((name.to_owned(), port.parse().ok()?)));
     let (name, port) = parts.ok_or(io::ErrorKind::InvalidInput)?;
     let host = NAMES.hosts.lock().entry(name.clone()).or_default().clone();
-    let look_up = move || (&*name, 0).to_socket_addrs().map(Vec::from_iter);
-    let again = look_up.clone();
+    let own = name.clone();
+    let again = move || look_up(&own);
     let first = move || {
-        let (began, found) = (Instant::now(), look_up()?);
+        let (began, found) = (Instant::now(), look_up(&name)?);
+        *NAMES.last_found.lock() = Some(name);
         NAMES.quickest.send_modify(|quickest| *quickest = began.elapsed().min(*quickest));
         Ok(found)
     };
@@ -62,6 +70,24 @@ pub(super) async fn addresses_of(address: &str) -> io::Result<Vec<SocketAddr>> {
     };
     addresses.iter_mut().for_each(|address| address.set_port(port));
     Ok(addresses)
+}
+
+/// Ends after a time with no find, in which a host that has an address will have given it. A name server that is working
+/// through a queue must not be asked for more.
+pub(super) async fn until_none_is_found() {
+    let mut finds = NAMES.quickest.subscribe();
+    while let Ok(Ok(())) = timeout(2 * USUAL_CALL, finds.changed()).await {}
+}
+
+/// Asks again for the name that was last found, and ends when the resolver has said anything of it. That tells a name
+/// server which has gone from a name that is silent.
+pub(super) async fn probe() {
+    let Some(name) = NAMES.last_found.lock().clone() else { return };
+    _ = NAMES.probe.addresses(move || look_up(&name).map(|_| Vec::new())).await;
+}
+
+fn look_up(name: &str) -> io::Result<Vec<SocketAddr>> {
+    (name, 0).to_socket_addrs().map(Vec::from_iter)
 }
 
 /// Begins an HTTP client that finds its hosts in this way. Its own look-ups would end with each call that ran out of time.
