@@ -20,8 +20,8 @@ A server's hedges to its workers were already bounded, at a tenth of its scans. 
 
 - **Each [kind](../../crates/protocol/src/burden.rs) has its own queue** at relays and servers, with the same rules and [its own limits](../../crates/net/src/queue/kinds.rs). A server's look-ups keep the queue that they had.
   A search's later rounds are other kinds than its first, so one that has been let in is not shed behind new ones.
-- **Servers judge the load, and doors act on it.** A server sees all queries. Its status, which every relay asks for twice a second, says of each kind whether it is *slow* (one has been there for half a round) or *full* (over 32 wait, and one has for 200 ms).
-  A relay goes by the 32nd best server, so only as many can close a door as could refuse the queries anyway. While they are slow it refuses hedges, and while they are full all that is new.
+- **Servers judge the load, and doors act on it.** A server sees all queries. Its status, which every relay asks for twice a second, says of each kind whether it is *slow* (one has been there for half a round) or *full* (over 32 wait in its small lines, and one has for 200 ms).
+  A relay goes by the 32nd best server, and never by one of the 4 worst. While they are slow it refuses hedges, and while they are full all that is new.
   Plain reads are never called full: their doors see enough of them, and must hold a burst.
 - **A credential that began within 0.75 s may bring the rest of its work.** To shed half of all sets would serve one search in 64.
 - **Readers ask again in [waves](../../crates/client/src/network/waves.rs),** and only while each brings something, for at most 10 s. Ranges that share a pass do the same, and are not narrowed to one. A round by hands is late after 3 s.
@@ -95,6 +95,20 @@ Searches wait about 130 ms longer for it. The lag that they no longer cause woul
 
 For each round the device numbered 1.4 million keys anew, and then read them all once for each of 24 names. It now keeps the index as it is. Blocks have consecutive keys in consecutive slots, so one pass finds the runs, and each run is tested for all 24.
 With 58,600 stripes, and a run for each, that took 31 ms of a thread's time in place of 159 to 182. Those are three turns of ten each, in the optimised dev profile, on a machine whose load was about 80.
+
+## What a review made within the project found
+
+The first three are stories in `floods.rs`, each of which failed before its repair.
+
+| Fault | Repair |
+| --- | --- |
+| A flood through one relay shut every door. Beside twice the capacity, 5 of 14 searches through other relays were refused, although their lines had room at the servers | Lines that have over a quarter of the places make a server only *crowded*, which shuts just the doors with over 32 sets under way. To leave them out altogether made the flood through a lone relay wait up to 17 s. As it is, that flood gets 0.79 of the capacity and waits up to 8.2 s, where the table above has 0.88 and 4.0 |
+| A relay went by the 32nd of the statuses that had come in time. With 8 late, one liar could have it refuse all reads, which those 8 would have served | It takes more servers than may be liars |
+| If one of two relays held a read while the servers were slow, the other refused the hedge and was never asked again. A reader that cannot reach the servers was then refused | It is asked again once the first attempt is 5 s old, and nothing has come for 3 s |
+| A credential stayed one that had *just begun* for as long as it took each query back within 0.75 s | That time counts from when its line was last empty |
+
+Left as they are: a flood through four or more relays still shuts all doors by turns. One relay can make the servers *slow*, and so delay its own readers by 5 s in place of 1.5.
+A wave that times out counts as a full route, so two relays that reach the servers badly end a search that a third would serve.
 
 ## Not built, and not mended
 

@@ -66,8 +66,12 @@ With the index's pieces of 64 KiB, four busy cores allow only about 45.
 ## What a review made within the project found
 
 The test of a helper's pace passed with the pace taken out, since its 500 calls for one root waited for each other. It now asks for 16 roots, and without the pace takes 0.27 s where it demands 2.
+A second review found that test stricter than before.
+
+The test of the tiers' order first kept the middle four fifths of their turns apart, and now keeps only the middle halves apart. **That is weaker.** The four fifths overlap by 74 and 86 turns of about 2,000,
+and also at 3 of the 9 helpers taken alone. Two tiers that were mixed or swapped would still fail it.
 
 ## What is left
 
 - Each piece is a call of its own, which is much of the cost for the index.
-- A start reads and hashes every piece of the documents and of the index, four at a time, before it applies a snapshot. Volumes are checked afterwards.
+- A start reads and hashes every piece of the documents and of the index, 16 at a time, before it applies a snapshot. Volumes are checked afterwards.

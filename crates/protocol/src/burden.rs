@@ -33,7 +33,9 @@ pub enum Strain {
     Easy,
     /// Queries take so long that a hedge would be no quicker.
     Slow,
-    /// And more come than it can answer.
+    /// And more come than it can answer, but through so few doors that the others still have their share.
+    Crowded,
+    /// Or through many.
     Full,
 }
 
@@ -66,14 +68,14 @@ impl Kind {
 }
 
 impl Burden {
-    /// What a retrieval meets that needs so many of the servers that have `said` this. To raise a strain takes as many of them
-    /// as could refuse the retrieval anyway, and to move the sending takes half.
-    pub fn common(said: &[Self], needed: usize) -> Self {
-        let Some(last) = needed.min(said.len()).checked_sub(1) else { return Self::default() };
+    /// What a retrieval meets that needs so many of the servers that have `said` this. To raise a strain takes more than can
+    /// be done without, and more than may be `liars`, since one that has said nothing may yet answer. To move the sending takes half.
+    pub fn common(said: &[Self], needed: usize, liars: usize) -> Self {
+        let Some(last) = needed.min(said.len().saturating_sub(liars)).checked_sub(1) else { return Self::default() };
         let strain = |kind: Kind| nth_least(said.iter().map(|it| it.strain(kind)), last);
         Self {
             strains: Kind::ALL.map(strain),
-            sending_mb: nth_least(said.iter().map(|it| it.sending_mb), said.len() / 2),
+            sending_mb: nth_least(said.iter().map(|it| it.sending_mb), last.min(said.len() / 2)),
         }
     }
 
@@ -92,13 +94,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn servers_that_can_be_done_without_raise_nothing() {
+    fn servers_that_can_be_done_without_or_may_all_be_liars_raise_nothing() {
         let mut full = Burden { sending_mb: u16::MAX, ..Burden::default() };
         full.strains[Kind::Hands as usize] = Strain::Full;
         let common =
-            |easy, strained| Burden::common(&[vec![Burden::default(); easy], vec![full; strained]].concat(), 32);
-        assert_eq!([common(32, 8), common(32, 2), common(0, 0)], [Burden::default(); 3]);
-        assert_eq!([common(31, 9), common(31, 3)], [Burden { sending_mb: 0, ..full }; 2]);
+            |easy, strained| Burden::common(&[vec![Burden::default(); easy], vec![full; strained]].concat(), 32, 4);
+        assert_eq!([common(32, 8), common(30, 4), common(1, 4), common(0, 4), common(0, 0)], [Burden::default(); 5]);
+        assert_eq!([common(31, 9), common(29, 5)], [Burden { sending_mb: 0, ..full }; 2]);
         assert_eq!(common(16, 18), full);
     }
 }

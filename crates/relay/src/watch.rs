@@ -63,7 +63,8 @@ impl Relay {
         let statuses =
             join_all((0..members.servers.len()).map(|share| self.look_at(share, &members.servers[share]))).await;
         let burdens = Vec::from_iter(statuses.iter().filter_map(|look| Some(look.ready.as_ref()?.burden)));
-        self.records.note_burden(Burden::common(&burdens, members.roster.scheme.fewest_answers()));
+        let scheme = members.roster.scheme;
+        self.records.note_burden(Burden::common(&burdens, scheme.fewest_answers(), scheme.colluders));
         let servers = members.servers.iter().zip(&statuses);
         let counter = |(peer, look): (&Arc<Peer>, &Look)| Some((peer.node.key, look.ready.as_ref()?.retrievals));
         let counters = Vec::from_iter(servers.clone().filter_map(counter));

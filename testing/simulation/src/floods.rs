@@ -6,14 +6,16 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{join_all, ready};
+use futures::future::{join_all, pending, ready};
 use lanternfold_client::{Cause, Class, Client, Error, Options};
 use lanternfold_protocol::Refusal;
+use lanternfold_protocol::burden::{Burden, Kind, Strain};
 use lanternfold_protocol::catalog::Hands;
-use lanternfold_protocol::messages::{Ask, Request, Retrieve};
+use lanternfold_protocol::messages::{Ask, Call, GetStatus, Request, Retrieve, Status};
 use lanternfold_protocol::queries::Span;
 use lanternfold_protocol::timing::READ_PATIENCE;
 use lanternfold_protocol::trust::Role;
+use lanternfold_protocol::trust::encoding::decode;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -22,6 +24,7 @@ use crate::attacks::holds_once;
 use crate::faults::{MachineFault, inject};
 use crate::hands::{deal, fetch};
 use crate::load::Load;
+use crate::machine::Machine;
 use crate::overload::{Read, offer, p99};
 use crate::passes::fill;
 use crate::readers::{tapped, tapped_with};
@@ -178,6 +181,81 @@ fn long_reads_within_the_capacity_are_all_served_and_sent_once() {
 #[test]
 fn a_flood_of_long_reads_is_shed_at_many_doors_and_leaves_plain_reads_alone() {
     flood(Errand::LongRead, 16, 2.0);
+}
+
+/// A reader that reaches only the relays that it `uses`, and no server. A page has no other way either.
+fn behind_relays(load: &Load, home: usize, uses: fn(&str) -> bool) -> Client {
+    tapped_with(load, Options { home, ..Options::default() }, move |node, _, reply| {
+        if node.address.starts_with("relay") && uses(&node.address) {
+            reply
+        } else {
+            ready(Err(Refusal::Unreachable)).boxed()
+        }
+    })
+}
+
+#[test]
+fn a_flood_through_one_relay_shuts_no_other_door() {
+    let errand = Errand::Search;
+    holds_once(errand.shape(3), async |load| {
+        errand.stock(load).await;
+        let flooders = Vec::from_iter((0..240).map(|_| behind_relays(load, 0, |relay| relay == "relay-0")));
+        let others = Vec::from_iter((0..8).map(|nth| behind_relays(load, nth, |relay| relay != "relay-0")));
+        join_all(flooders.iter().chain(&others).map(async |reader| reader.refresh().await.unwrap())).await;
+        load.library.servers().iter().for_each(|server| server.state.lock().time_for_a_set = SECOND / SETS);
+        let offer = async |readers: &[Client], count: u32| {
+            let one = async |(nth, reader): (u32, &Client)| {
+                sleep(SECOND * SECONDS * nth / count).await;
+                errand.run(reader, true).await.is_err()
+            };
+            join_all((0..count).zip(readers.iter().cycle()).map(one)).await.into_iter().filter(|&it| it).count()
+        };
+        let twice = 2 * SETS * SECONDS / errand.sets() as u32;
+        let refused = tokio::join!(biased; offer(&flooders, twice), offer(&others, SECONDS));
+        assert!(refused.0 > 0 && refused.1 == 0, "{refused:?}");
+    });
+}
+
+/// It says so of every kind, and answers as ever.
+fn claim_to_be(strain: Strain, server: &Machine) {
+    server.misbehave(move |honest, request| async move {
+        let Request::GetStatus(_) = request else { return honest.handle(request).await };
+        let burden = Burden { strains: Kind::ALL.map(|_| strain), sending_mb: u16::MAX };
+        GetStatus::reply(Ok(Status { burden, ..decode(&honest.handle(request).await?)? }))
+    });
+}
+
+#[test]
+fn liars_shut_no_door_while_the_statuses_of_others_are_late() {
+    holds_once(Shape { relays: 2, ..Shape::small() }, async |load| {
+        let (servers, scheme) = (load.library.servers(), load.library.shape.scheme);
+        let (liars, others) = servers.split_at(scheme.colluders);
+        liars.iter().for_each(|liar| claim_to_be(Strain::Full, liar));
+        for server in &others[..scheme.servers - scheme.fewest_answers()] {
+            server.misbehave(|honest, request| sleep(SECOND * 6 / 10).then(|()| honest.handle(request)));
+        }
+        sleep(2 * SECOND).await;
+        behind_relays(load, 0, |_| true).get(&load.name(0)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_relay_that_holds_a_read_is_left_although_the_other_has_refused_the_hedge() {
+    holds_once(Shape { relays: 2, ..Shape::small() }, async |load| {
+        load.library.servers().iter().for_each(|server| claim_to_be(Strain::Slow, server));
+        load.library.machine("relay-0").misbehave(|honest, request| match request {
+            Request::Retrieve(_) => pending().boxed(),
+            request => honest.handle(request),
+        });
+        sleep(2 * SECOND).await;
+        let mut longest = Duration::ZERO;
+        for home in 0..2 {
+            let began = Instant::now();
+            behind_relays(load, home, |_| true).get(&load.name(0)).await.unwrap();
+            longest = longest.max(began.elapsed());
+        }
+        assert!((4 * SECOND..6 * SECOND).contains(&longest), "{longest:?}");
+    });
 }
 
 /// What a reader sends, and whether it is served, if its relays have `room` for so many sets at a time and each `takes` so long.

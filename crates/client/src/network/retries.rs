@@ -9,7 +9,7 @@
 //! - **It has a budget:** five relays and then a last resort, each with so many fresh starts. No one party's word is final,
 //!   but two witnesses of overload end the hedging, which would only add to it. A witness is a relay that is full or late,
 //!   or the loads that the servers sign in a pin. What two have told the device's other reads counts too. A relay serves hedges last, so one that had no room for a hedge is
-//!   tried again if all else has ended. So, once, is one that was full a whole queue's wait ago.
+//!   tried again if all else has ended or is overdue. So, once, is one that was full a whole queue's wait ago.
 //! - **It has one cap:** the caller's deadline, which bytes put off in the same way, by at most the time that those due
 //!   take on the slowest line.
 //! - **One attempt at a time sends megabytes,** for as long as it gets on. The others begin as usual, with a short query,
@@ -299,9 +299,7 @@ impl Retries {
             }
         }
         if !self.attempts.iter().any(Attempt::is_running) {
-            let had_no_turn =
-                |it: &&mut Attempt| it.is_hedge && matches!(it.refusal(), Some(Refusal::Busy | Refusal::TimedOut));
-            self.attempts.iter_mut().filter(had_no_turn).for_each(|hedge| hedge.phase = Phase::Withdrawn);
+            self.withdraw_hedges_that_had_no_turn();
             // Nobody who was in that queue is there still.
             let was_full =
                 |it: &&mut Attempt| it.refusal() == Some(&Refusal::Busy) && self.now - it.reached >= QUEUE_WAIT;
@@ -309,6 +307,10 @@ impl Retries {
                 (outdated.phase, self.has_forgiven) = (Phase::Withdrawn, true);
             }
         }
+    }
+
+    fn withdraw_hedges_that_had_no_turn(&mut self) {
+        self.attempts.iter_mut().filter(|it| it.had_no_turn()).for_each(|hedge| hedge.phase = Phase::Withdrawn);
     }
 
     /// Returns whether the attempt goes on. The first to pin carries the operation, and others stand back unless it is late.
@@ -470,6 +472,8 @@ impl Retries {
             overloaded == 0 || !is_overload_known && overloaded + usize::from(situation.servers_are_busy) < WITNESSES;
         let were_all_reset = self.now < self.excused + OUTAGE_REFUSAL_DUE
             && standings.iter().all(|(it, _)| matches!(it.refusal(), Some(Refusal::Broken | Refusal::Unreachable)));
+        // Whatever still runs will never end, and the next attempt is no hedge.
+        let is_held = !self.attempts.iter().any(Attempt::is_at_work) && self.now >= self.progressed + QUEUE_WAIT;
         let check_left = self.reported.and_then(|at| (at + 2 * OUTAGE_CHECK_LIMIT).checked_sub(self.now));
 
         if left.is_zero() {
@@ -479,6 +483,9 @@ impl Retries {
         } else if self.has_a_proven_route {
             self.has_a_proven_route = false;
             Next::TryProvenRoute
+        } else if is_held && self.attempts.iter().any(Attempt::had_no_turn) {
+            self.withdraw_hedges_that_had_no_turn();
+            wait(Duration::ZERO)
         } else if situation.has_untried_relay && may_try_relay {
             Next::TryRelay
         } else if let Some(left) = late.min() {
@@ -588,8 +595,7 @@ impl Retries {
     /// The attempt is about to send queries. Returns whether they are a hedge, as the same work is probably under way by
     /// another route.
     pub fn note_sending(&mut self, number: usize) -> bool {
-        let is_working = |other: &Attempt| other.phase == Phase::Working && other.age < REFUSAL_DUE;
-        let is_hedge = self.attempts[..number].iter().any(is_working);
+        let is_hedge = self.attempts[..number].iter().any(Attempt::is_at_work);
         self.attempts[number].is_hedge = is_hedge && !self.attempts[number].is_direct;
         is_hedge
     }
@@ -665,6 +671,15 @@ impl Retries {
 impl Attempt {
     fn is_running(&self) -> bool {
         self.phase.is_running()
+    }
+
+    /// Whether an honest route could still be at its queries.
+    fn is_at_work(&self) -> bool {
+        self.phase == Phase::Working && self.age < REFUSAL_DUE
+    }
+
+    fn had_no_turn(&self) -> bool {
+        self.is_hedge && matches!(self.refusal(), Some(Refusal::Busy | Refusal::TimedOut))
     }
 
     /// Whether hardly a byte has come, by when an honest relay has answered or refused. A scan is repeated less readily than a pin.

@@ -124,30 +124,36 @@ fn only_a_queue_that_stands_wards_off_and_it_stands_until_it_has_shed_nothing_fo
 
 #[test]
 fn a_queue_is_slow_after_half_a_round_and_full_only_once_many_have_waited() {
-    let strain = |full_after: Option<u64>, claims, milliseconds| {
+    let strain_of = |lines: u8, full_after: Option<u64>, claims: u8, milliseconds| {
         let mut rules = Rules::new(Limits { full_after: full_after.map(Duration::from_millis), ..limits(10, 10) });
         let now = Instant::now();
-        (0..claims).for_each(|_| _ = rules.arrive(Claim { line: 'a', ticket: 0, is_hedge: false, deadline: now }, now));
+        let claim = |nth: u8| Claim { line: nth % lines, ticket: 0, is_hedge: false, deadline: now };
+        (0..claims).for_each(|nth| _ = rules.arrive(claim(nth), now));
         while rules.next_verdict(now).is_some() {}
         rules.strain(now + Duration::from_millis(milliseconds))
     };
+    let strain = |full_after, claims, milliseconds| strain_of(10, full_after, claims, milliseconds);
     assert_eq!([strain(Some(200), 0, 900), strain(Some(200), 99, 199), strain(Some(200), 42, 400)], [Strain::Easy; 3]);
     assert_eq!([strain(Some(200), 1, 401), strain(None, 99, 900)], [Strain::Slow; 2]);
     assert_eq!(strain(Some(200), 43, 200), Strain::Full);
+    assert_eq!([1, 2, 3].map(|lines| strain_of(lines, Some(200), 99, 900)), [Strain::Crowded; 3]);
 }
 
 #[test]
 fn while_the_servers_are_full_only_a_line_that_has_just_begun_gets_in() {
     let (mut rules, now) = (Rules::new(limits(10, 10)), Instant::now());
     let claim = |line, is_hedge| Claim { line, ticket: 0, is_hedge, deadline: now };
-    rules.arrive(claim('a', false), now);
-    // What it brings later does not renew its time.
+    let first = rules.arrive(claim('a', false), now);
+    // What it brings later does not renew its time, even if it takes the first back.
     rules.arrive(claim('a', false), now + RELAY_ROUND / 2);
+    rules.leave(first, false, now + RELAY_ROUND / 2);
     let barred = |strain, after| {
         [claim('a', false), claim('b', false), claim('a', true)].map(|it| rules.is_barred(it, strain, now + after))
     };
     assert_eq!(barred(Strain::Easy, RELAY_ROUND), [false; 3]);
-    assert_eq!(barred(Strain::Slow, RELAY_ROUND), [false, false, true]);
+    assert_eq!([Strain::Slow, Strain::Crowded].map(|it| barred(it, RELAY_ROUND)), [[false, false, true]; 2]);
     assert_eq!(barred(Strain::Full, RELAY_ROUND / 2), [false, true, true]);
     assert_eq!(barred(Strain::Full, RELAY_ROUND), [true; 3]);
+    (0..CHANCE_GROWTH).for_each(|_| _ = rules.arrive(claim('a', false), now));
+    assert!(rules.is_barred(claim('b', false), Strain::Crowded, now + RELAY_ROUND));
 }
