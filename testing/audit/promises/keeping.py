@@ -85,7 +85,10 @@ def backups(episodes: Episodes) -> None:
     """Two nights are killed and repeated, each with another six down. Restored, each must pass for an export of its time."""
     library, load = episodes.library, episodes.load
     vault, nights = library.work / f"vault-{next(load.serial)}", []
-    admin = [PROGRAM, "backup", vault, "--profile", library.home / "admin.toml", "--state", library.work / "nightly"]
+    # It opens the backup only if it was issued since the keys last changed.
+    profile = vault.with_suffix(".toml")
+    episodes._tenant("issue", profile.stem, "--role", "admin", "-o", profile).check_returncode()
+    admin = [PROGRAM, "backup", vault, "--profile", profile, "--state", vault.with_suffix(".state")]
 
     def backup(*words: str | Path) -> str:
         ran = run_until(None, *admin, *words)
