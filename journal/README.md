@@ -239,6 +239,7 @@ Every review and audit here was made within the project, by someone who had not 
 | [reviewing-packs-regions-and-words](measurements/reviewing-packs-regions-and-words.md) | What did reviews find in the packed shard, regions, batched look-ups and whole words, and what is left? |
 | [reviewing-frames-the-door-and-moves](measurements/reviewing-frames-the-door-and-moves.md) | How do the hard cases fare on real processes, and what did reviews and faults find? |
 | [faults-and-changed-tests](measurements/faults-and-changed-tests.md) | Are the promises kept after the work on ten million, and are the tests that changed as strict? |
+| [every-kind-of-fault](measurements/every-kind-of-fault.md) | Are the promises kept under every kind of episode, and does what `ff512f66` stored open whole? |
 | [checking-growth](measurements/checking-growth.md) | Does a library keep its promises while it grows 25 times under faults? |
 | [an-offices-day](measurements/an-offices-day.md) | Can an office work from the guides alone? |
 | [breaking-rows-and-workers](measurements/breaking-rows-and-workers.md) | What broke rows, workers and signed writes on real processes, and what held? |

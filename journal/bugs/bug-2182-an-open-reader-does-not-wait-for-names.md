@@ -5,7 +5,7 @@
 **Cause.** A device that has once found a name quickly blames any later wait on that name's operator, and [its clock](../../crates/protocol/src/line_clock.rs) runs. It had never needed the servers' names. Each now takes 5 s, and a link waits for 2.
 The late answers are kept, so a read after those 5 s has the addresses.
 
-A name server that goes down while a command asks for the 40 names does the same. [The recorder](../measurements/last-check.md) found that, with seed 866612.
+A name server that goes down while a command asks for the 40 names does the same. [The recorder](../measurements/every-kind-of-fault.md) found that, with seed 866612.
 
 **Fix.** When a name is late, and none has been found for 400 ms, the device asks again for the one that it found last. Until that is answered, its clock stands still as if it had found none, for at most 5 s.
 
