@@ -38,3 +38,15 @@ processor time from the record before. Jobs that were new count as using one cor
 | Making the nodes cheaper | | One case's profile is flat: the kernel has 37%, and no function of ours has over 2.3% |
 
 We had guessed that the stale record was a large part. It was 19 s.
+
+## Two whole runs
+
+Both were from clean clones. Neither met the aim of 25 minutes, and each failed one job of 857.
+
+| Commit | Minutes | The machine | What failed |
+| --- | --- | --- | --- |
+| `75839968` | 27.5 | Had other work | A story whose servers now loaded too soon. It was mended |
+| `ba88806f` | 27.3 | Quiet | `changes::machines_are_replaced_with_no_failed_retrieval_or_write`, in its first uploads, before any fault: "the register does not respond" |
+
+That librarian's register is a file, and it waits 3 s for it. Some process waited for the disk for a third of that minute, and the test's servers had taken 23 s to start. In the rest of the run a lone sync took 2 ms, and once 2.4 s.
+So we put it down to the one disk that all tests share, and the refusal was right. We did not find which job held the disk, and changed nothing. The test then passed 20 times of 20 on busy cores. **The gate can still fail in this way.**

@@ -36,6 +36,24 @@ Five more were stopped without a verdict: two for mistakes in the new episodes o
 
 The checker noticed 51 of 51 falsifications of a record. Liars, the page, etcd, growth, creep, real power cuts and the ratios of waits were not tried.
 
+## After the last change
+
+The same check ran once more on `c8719b77`, after which no program changed, with fresh seeds. Eight runs had four cores each, on a machine that did nothing else.
+**No answer was wrong or stale, no write was lost, and no read was refused. Two runs were broken by reads that took over 30 s,** and then ended with the right bytes.
+
+| Run | Seed | Reads / writes / faults | Outcome |
+| --- | --- | --- | --- |
+| `--part 1/3` | 573873 | 8,000 / 1,518 / 155 | **Broken:** a direct read of 1,024 slots took 39 s, as in bug 2181 |
+| `--part 2/3` | 691860 | 8,911 / 1,693 / 277 | Kept |
+| `--part 3/3` | 977766 | 7,110 / 727 / 130 | Kept |
+| `--part 1/3 --hands --large-from 0 --workers 4` | 567987 | 7,421 / 1,176 / 151 | **Broken:** two reads of 1,024 slots at once took 31 and 33 s, and four of Node's operations over 30, during and after those. Not traced |
+| The same, part 2 | 192204 | 7,735 / 1,274 / 269 | Kept |
+| The same, part 3 | 208682 | 8,090 / 845 / 123 | Kept |
+| `--librarians 3 --relays 3` | 680897 | 6,461 / 1,721 / 153 | Kept |
+| `--settling-ms 0 --search` | 524440 | 5,985 / 1,213 / 69 | Kept |
+
+Both libraries of `ff512f66` below were opened again too, and every byte was exact.
+
 ## What `ff512f66` stored
 
 Its program, built from the history, made a library of 40 servers with 168 documents of 0 to 70 slots, a collection, earlier versions, a purge, an index, devices' state and an export. It did so for a small library and a large one.
