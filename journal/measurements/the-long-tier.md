@@ -20,6 +20,14 @@ The commit is `d5d8acfe` unless another is named. [The data](../../bench/results
 | Planted bugs, and the upgrade under load | Not in this hour. All passed in a run by themselves just before it. The edits compile at `add1c2a3` |
 | Counting the decoder's instructions in the release build | Did not run |
 
+## After the last change
+
+At `ba88806f`, all 15 families of seeds and the replays ran, and so did the planted bugs and the upgrade under load. The cases that need the earlier program passed at `75839968`.
+
+**One seed fails, and is not mended.** In seed 55 of `seeds_with_look_ups_keep_the_promises`, a long read waited 5.6 s in an outage, where 5 are allowed. We did not trace it, and do not know since when it fails. The gate runs only that family's first 28 seeds.
+
+    SEEDS=55 cargo test -p lanternfold-simulation seeds::seeds_with_look_ups_keep_the_promises -- --nocapture
+
 ## What failed
 
 The second runs had four cores on which nothing else of ours ran.
